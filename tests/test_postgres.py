@@ -1,15 +1,17 @@
 """The resolver, and Python's blocking call. The conformance suite has the other rules."""
 
+import asyncio
 import re
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from databases import database, resolver, resolver_command
-from harness import BINARY, PATIENCE, ROOT, eventually, seats
-from ledgerline import ABSENT, Aborted, Client, Rejected, postgres
+from databases import connect, database, resolver, resolver_command
+from harness import BINARY, PATIENCE, ROOT, dev, eventually, seats
+from ledgerline import ABSENT, Aborted, AsyncClient, Client, Rejected, postgres
 from ledgerline._ids import _new_id_at
 
 DAY_MS = 86_400_000
@@ -108,6 +110,54 @@ def test_ids_are_deleted_once_nobody_can_ask_about_them(cluster, shop):
     with resolver(shop.dsn, cluster.env):
         left = "SELECT id::text FROM ledgerline_ids ORDER BY id LIMIT 3"
         eventually("the old ids to go", lambda: shop.run(left) == young)
+
+
+def test_a_restore_is_not_taken_for_a_short_retention(shop, tmp_path):
+    def body(connection):
+        connection.execute("INSERT INTO orders VALUES ('ann')")
+        return [seats.put("gala", "1", "ann")]
+
+    place, id = str(tmp_path / "archive"), id_of_age(0.5)
+    shop.run("INSERT INTO ledgerline_ids VALUES (%s)", ancient := id_of_age(30))
+    with psycopg.connect(shop.dsn) as connection:
+        with dev(tmp_path / "old", "--archive", place) as old, Client(old.urls) as client:
+            sale = postgres.transact(client, connection, body, id)
+            subprocess.run([BINARY, "backup", "--to", place], env=old.env, check=True)
+        with dev(tmp_path / "new", "--restore-from", place) as new, Client(new.urls) as client:
+            with resolver(shop.dsn, new.env):
+                ids = "SELECT id::text FROM ledgerline_ids"
+                eventually("the old id to go", lambda: ancient not in shop.run(ids))
+            assert postgres.transact(client, connection, body, id) == sale
+
+
+def test_maintenance_that_waits_for_a_sale_does_not_stop_the_resolver(cluster, client, shop):
+    waits = "SELECT pid FROM pg_locks WHERE NOT granted"
+    # This one is never ended, so the table stays locked, as by a sale that is not yet overdue.
+    shop.abandon(cluster, "", expired := id_of_age(1.5))
+    with ThreadPoolExecutor() as pool, connect(shop.dsn) as seller:
+        seller.execute("BEGIN; INSERT INTO ledgerline_ids VALUES (gen_random_uuid())")
+        pool.submit(shop.run, "VACUUM FULL ledgerline_ids")
+        try:
+            eventually("the vacuum to wait", lambda: shop.run(waits))
+            with resolver(shop.dsn, cluster.env) as log:
+                eventually("its turn", lambda: len(shop.run(waits)) > 1 or "ids" in log())
+                [gid] = shop.prepared()
+                seller.execute(f"PREPARE TRANSACTION '{gid.replace(expired, client.new_id())}'")
+                eventually("the rollback", lambda: shop.prepared() == [gid])
+        finally:
+            shop.crash()
+
+
+def test_a_blocking_call_refuses_what_it_would_not_await(cluster, client, shop):
+    async def sell():
+        async with await psycopg.AsyncConnection.connect(shop.dsn) as connection:
+            postgres.transact(client, connection, lambda _: [seats.put("gala", "1", "ann")])
+
+    with pytest.raises(TypeError, match="use transact_async"):
+        asyncio.run(sell())
+    with psycopg.connect(shop.dsn) as connection, pytest.raises(TypeError, match="transact_async"):
+        postgres.transact(AsyncClient(cluster.urls), connection, lambda _: [])
+    assert client.read(seats.get("gala", "1")) is None
 
 
 def test_a_start_refuses_or_warns_of_an_unfit_database(cluster, shop):

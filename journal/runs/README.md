@@ -54,6 +54,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [An attempt to break value logs](breaking-value-logs.md)
 - [An attempt to break regions, and the speed work beside them](breaking-regions-and-speed-work.md)
 - [Trying to break resumption without an operator](breaking-resumption.md)
+- [An attempt to break sales with SQL, and the back office's reads](breaking-sales-with-sql.md)
 
 Three of their results have not been explained or cured:
 

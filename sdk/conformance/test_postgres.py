@@ -9,7 +9,9 @@ import pytest
 from databases import connect, database, pooler, resolver
 from drivers import BUILD_TOOLS, driving, finish
 from harness import BINARY, PATIENCE, dev, eventually, seats, tool
+from known_issues import StillBroken, known_issue
 from ledgerline import Aborted, Client
+from ledgerline._ids import _new_id_at
 from steps import add
 
 WAITING_FOR_A_STANDBY = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
@@ -100,6 +102,45 @@ def test_a_body_that_hides_the_end_of_its_transaction_sells_nothing(
     said = finish(sell(driver, shop, name, sql, key="hide"))["outcome"]
     assert "transaction is aborted" in said or 'cursor "ledgerline" does not exist' in said
     assert totals(auditor, shop, name) == (0, 0, 0)
+
+
+def test_an_id_from_a_clock_that_is_hours_ahead_locks_nothing(driver, shop, auditor, name):
+    said = finish(sell(driver, shop, name, id=_new_id_at(int(1000 * (time.time() + 5 * 3600)))))
+    assert totals(auditor, shop, name) == (0, 0, 0)
+    assert said == {"outcome": "rejected", "field": "id"} or "hours ahead" in said["outcome"]
+
+
+def test_a_body_cannot_commit_its_sql_alone(driver, shop, auditor, name):
+    said = finish(sell(driver, shop, name, "COMMIT"))["outcome"]
+    assert totals(auditor, shop, name) == (0, 0, 0)
+    assert "must not commit" in said
+
+
+def test_sql_after_a_bodys_rollback_is_not_committed(
+    request, language, driver, shop, auditor, name
+):
+    if language == "go":
+        request.applymarker(known_issue("sql-after-a-rollback-commits-alone"))
+    said = finish(sell(driver, shop, name, "ROLLBACK", "INSERT INTO orders VALUES ('bob')"))
+    assert 'cursor "ledgerline" does not exist' in said["outcome"]
+    if (found := totals(auditor, shop, name)) == (0, 1, 0):
+        raise StillBroken("a row without its seat")
+    assert found == (0, 0, 0)
+
+
+@pytest.mark.parametrize("sql", ["SET LOCAL ROLE tenant", "SET ROLE tenant"])
+def test_a_body_may_take_another_role(driver, shop, auditor, name, sql):
+    shop.run(
+        """CREATE ROLE tenant; CREATE ROLE app LOGIN IN ROLE tenant;
+        GRANT ALL ON orders, ledgerline_ids TO tenant;
+        CREATE FUNCTION check_role() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN ASSERT current_user = 'tenant'; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER late AFTER UPDATE ON orders INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION check_role()"""
+    )
+    dsn = shop.dsn.replace("user=test", "user=app")
+    sale = sell(driver, shop, name, sql, "UPDATE orders SET buyer = 'bob'", dsn=dsn)
+    assert (finish(sale)["outcome"], totals(auditor, shop, name)) == ("committed", (1, 1, 0))
 
 
 def test_a_cancelled_wait_for_the_standby_sells_nothing(driver, shop, auditor, name):

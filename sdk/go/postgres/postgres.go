@@ -7,6 +7,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -21,6 +22,9 @@ import (
 // A known outcome is carried out even if the caller's context has ended, for at most this long.
 const finishWithin = 5 * time.Second
 
+// The cluster neither commits nor cancels an id that is three hours ahead, so its locks would stay.
+const mostAhead = 2 * time.Hour
+
 // A Client is safe for concurrent use. It keeps to the cluster that it first reached.
 type Client struct {
 	bound  *ledgerline.Client
@@ -28,6 +32,7 @@ type Client struct {
 }
 
 // A Body runs your SQL in the open transaction, which it must not end, and returns the operations.
+// It must not call Begin either: pgx would not nest that, and SQL after its rollback is committed at once.
 type Body func(*pgx.Conn) ([]ledgerline.Op, error)
 
 // Options are for one call of [Client.Transact].
@@ -74,6 +79,9 @@ func (c *Client) Transact(ctx context.Context, conn *pgx.Conn, options Options, 
 		if unknown, ok := errors.AsType[*ledgerline.UnknownError](err); !ok || unknown.Refusal != nil {
 			return c.conclude(ctx, finisher, id, committed, err)
 		}
+		if dateOf(id).Sub(dateOf(c.bound.NewID())) > mostAhead {
+			return ledgerline.Committed{}, errors.New("ledgerline: the id is dated hours ahead of the cluster")
+		}
 	}
 	ops, maySend, err := prepare(ctx, conn, id, c.prefix+id.String(), body)
 	if err != nil {
@@ -81,6 +89,10 @@ func (c *Client) Transact(ctx context.Context, conn *pgx.Conn, options Options, 
 	}
 	committed, err := c.decide(ctx, id, ops, maySend)
 	return c.conclude(ctx, finisher, id, committed, err)
+}
+
+func dateOf(id uuid.UUID) time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(id[:]) >> 16))
 }
 
 // Any error of decide but an UnknownError says for good that these operations will never commit.

@@ -16,15 +16,22 @@ import (
 
 const (
 	// The row keeps the SQL from taking effect twice. It waits for another call under the same id.
+	// A COMMIT by the body would run the cursor's query, which fails.
 	begin = `BEGIN;
+SELECT set_config('ledgerline.role', current_setting('role'), true);
 SELECT set_config('ledgerline.lock_timeout', current_setting('lock_timeout'), true);
 SET LOCAL lock_timeout = '2s';
 INSERT INTO ledgerline_ids VALUES ('%s');
 SELECT set_config('lock_timeout', current_setting('ledgerline.lock_timeout'), true);
-DECLARE ledgerline CURSOR FOR SELECT`
+DECLARE ledgerline CURSOR WITH HOLD FOR SELECT current_setting('the body must not commit')`
 	// After an error that the body hid, PREPARE alone would roll back without a word. CLOSE fails
 	// then, and also if the body has ended the transaction.
-	prepareAs = "CLOSE ledgerline; SET LOCAL client_min_messages = warning; PREPARE TRANSACTION "
+	// Only the role that prepares may finish, so the body's is given up, once its triggers have run.
+	prepareAs = `CLOSE ledgerline;
+SET CONSTRAINTS ALL IMMEDIATE;
+SELECT set_config('role', current_setting('ledgerline.role'), false);
+SET LOCAL client_min_messages = warning;
+PREPARE TRANSACTION `
 	// For another session that is ending the same prepared transaction.
 	busyTries = 200
 

@@ -32,14 +32,17 @@ def transact(
     """`body` runs your SQL on `connection`, and returns the operations. Both commit, or neither.
 
     It makes one try, and raises as `Client.commit` does. An error of the body or of psycopg means
-    that this call changed nothing. `Pending` and `Lost` mean that it has committed.
+    that this call changed nothing. `Pending` and `Lost` mean that it has committed. The body must
+    not end the transaction.
 
     With an `id`, saved beforehand, it takes effect at most once however often it is called. `app`
     is the token's application, by default LEDGERLINE_APP. Behind a pooler, `finisher` must be a
     connection from another pool.
     """
-    if inspect.iscoroutinefunction(body):
-        raise TypeError("an async body would never be run: use transact_async")
+    if inspect.iscoroutinefunction(body) or any(
+        isinstance(it, AsyncClient | AsyncConnection) for it in (client, connection, finisher)
+    ):
+        raise TypeError("nothing would await this body, client or connection: use transact_async")
     return complete(transaction(client, (connection, finisher or connection), body, id, app))
 
 

@@ -16,6 +16,7 @@ from psycopg.pq import TransactionStatus
 
 from .._async import AsyncClient
 from .._calls import ID_REUSED
+from .._ids import date_ms_of
 from .._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unresolvable
 from .._stores import Op
 from .._sync import Client
@@ -26,17 +27,25 @@ AnyClient: TypeAlias = Client | AsyncClient
 AnyConnection: TypeAlias = psycopg.Connection[Any] | psycopg.AsyncConnection[Any]
 
 # The row keeps the SQL from taking effect twice. It waits for another call under the same id.
-BEGIN = """BEGIN {mode};
+# A COMMIT by the body would run the cursor's query, which fails.
+BEGIN = """SELECT set_config('ledgerline.role', current_setting('role'), true);
 SELECT set_config('ledgerline.lock_timeout', current_setting('lock_timeout'), true);
 SET LOCAL lock_timeout = '2s';
 INSERT INTO ledgerline_ids VALUES ({id});
 SELECT set_config('lock_timeout', current_setting('ledgerline.lock_timeout'), true);
-DECLARE ledgerline CURSOR FOR SELECT"""
+DECLARE ledgerline CURSOR WITH HOLD FOR SELECT current_setting('the body must not commit')"""
 # After an error that the body hid, PREPARE alone would roll back without a word. CLOSE fails then,
 # and also if the body has ended the transaction.
-PREPARE = "CLOSE ledgerline; SET LOCAL client_min_messages = warning; PREPARE TRANSACTION {}"
+# Only the role that prepares may finish, so the body's is given up, once its triggers have run.
+PREPARE = """CLOSE ledgerline;
+SET CONSTRAINTS ALL IMMEDIATE;
+SELECT set_config('role', current_setting('ledgerline.role'), false);
+SET LOCAL client_min_messages = warning;
+PREPARE TRANSACTION {}"""
 # For another session that is ending the same prepared transaction.
 BUSY_TRIES = 200
+# The cluster neither commits nor cancels an id that is three hours ahead, so its locks would stay.
+MOST_AHEAD_MS = 2 * 3_600_000
 
 
 class Pending(Exception):
@@ -97,6 +106,12 @@ def transaction(
         for connection in connections:
             yield connection.set_autocommit(True)
         earlier = (yield from _look_up(client, id)) if is_saved else None
+        if (
+            is_saved
+            and not earlier
+            and date_ms_of(id) > date_ms_of(client.new_id()) + MOST_AHEAD_MS
+        ):
+            raise Rejected(400, "id: is dated hours ahead of the cluster", "id")
         outcome = earlier or (yield from _decide(client, connections[0], body, id, gid))
         return (yield from _conclude(connections[1], gid, outcome))
     finally:
@@ -139,16 +154,16 @@ def _prepare(
     connection: AnyConnection, body: Callable[[Any], Any], id: str, gid: str
 ) -> Steps[Sequence[Op] | None]:
     """Returns the operations, or None if this call must not send them."""
-    level = connection.isolation_level
-    mode = sql.SQL(f"ISOLATION LEVEL {level.name.replace('_', ' ')}" if level else "")
     severities: list[str | None] = []
 
     def hear(notice: errors.Diagnostic) -> None:
         severities.append(notice.severity_nonlocalized)
 
+    # Otherwise whatever the body ran after a rollback would be committed at once.
+    yield connection.set_autocommit(False)
     try:
         try:
-            yield connection.execute(sql.SQL(BEGIN).format(mode=mode, id=id), prepare=False)
+            yield connection.execute(sql.SQL(BEGIN).format(id=id), prepare=False)
         except (errors.UniqueViolation, errors.LockNotAvailable):
             return None
         except errors.UndefinedTable as missing:
@@ -167,9 +182,10 @@ def _prepare(
         # A wait for a synchronous standby that was cancelled ends with only a warning.
         return None if "WARNING" in severities else ops
     finally:
-        if connection.info.transaction_status != TransactionStatus.IDLE:
-            with suppress(psycopg.Error):
+        with suppress(psycopg.Error):
+            if connection.info.transaction_status != TransactionStatus.IDLE:
                 yield connection.execute("ROLLBACK", prepare=False)
+            yield connection.set_autocommit(True)
 
 
 def _conclude(

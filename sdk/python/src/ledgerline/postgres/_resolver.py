@@ -30,6 +30,9 @@ SWEEP_S, BUSY_SWEEP_S = 0.25, 0.02
 RETRY_S = 30.0
 OVERDUE_S, REPORT_S, PRUNE_S = 5.0, 10.0, 60.0
 QUESTIONS_AT_ONCE, ROWS_AT_ONCE = 64, 5_000
+# The default retention. A restored cluster calls every id that it never saw expired, however young,
+# so answers about younger ones say nothing of how long it keeps the others.
+LEAST_RETENTION_MS = 86_400_000
 # A machine that has lost power must not hold the connection for minutes.
 CONNECTION: dict[str, Any] = {
     "target_session_attrs": "read-write",
@@ -158,8 +161,11 @@ class Resolver:
         if self._horizon is None or not self._horizon.done():
             return False
         before = self._horizon.result()
-        if before and database.execute(PRUNE, [before, ROWS_AT_ONCE]).rowcount == ROWS_AT_ONCE:
-            return True
+        try:
+            if before and database.execute(PRUNE, [before, ROWS_AT_ONCE]).rowcount == ROWS_AT_ONCE:
+                return True
+        except (psycopg.errors.LockNotAvailable, psycopg.errors.InsufficientPrivilege) as failure:
+            log.warning("cannot delete old ids now: %s", failure.diag.message_primary)
         self._horizon, self._next_prune = None, time.monotonic() + PRUNE_S
         return False
 
@@ -180,13 +186,15 @@ def set_up(database: psycopg.Connection[Any]) -> None:
             database.execute("CREATE TABLE IF NOT EXISTS ledgerline_ids (id uuid PRIMARY KEY)")
         except psycopg.errors.UniqueViolation:
             log.info("another resolver has made the table of ids")
+    # Whoever waits to lock that table, as VACUUM FULL does, may be waiting for this resolver.
+    database.execute("SET lock_timeout = '100ms'")
 
 
 def horizon(client: Client) -> uuid.UUID | None:
     """Ids below this are at least twice as old as one whose outcome the cluster has forgotten."""
     try:
         client.read_all()
-        now_ms, age_ms = date_ms_of(client.new_id()), 1_000
+        now_ms, age_ms = date_ms_of(client.new_id()), LEAST_RETENTION_MS
         while 2 * age_ms < now_ms:
             if has_expired(client, _new_id_at(now_ms - age_ms)):
                 return uuid.UUID(int=now_ms - 2 * age_ms << 80)

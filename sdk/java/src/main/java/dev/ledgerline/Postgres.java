@@ -54,6 +54,12 @@ public final class Postgres implements AutoCloseable {
     }
   }
 
+  /**
+   * The cluster neither commits nor cancels an id that is three hours ahead, so its locks would
+   * stay.
+   */
+  private static final long MOST_AHEAD_MS = 2 * 3_600_000;
+
   private final LedgerlineClient client;
   private final String prefix;
 
@@ -103,6 +109,11 @@ public final class Postgres implements AutoCloseable {
     Committed committed;
     try {
       Optional<Committed> earlier = savedId.isPresent() ? lookUp(id) : Optional.empty();
+      if (savedId.isPresent()
+          && earlier.isEmpty()
+          && dateMs(id) > dateMs(client.newId()) + MOST_AHEAD_MS) {
+        throw new SQLException("the id is dated hours ahead of the cluster");
+      }
       committed = earlier.isPresent() ? earlier.get() : decide(id, sql.prepare(connection, body));
     } catch (Refusal refusal) {
       try {
@@ -136,6 +147,10 @@ public final class Postgres implements AutoCloseable {
       super(reason);
       this.reason = reason;
     }
+  }
+
+  private static long dateMs(UUID id) {
+    return id.getMostSignificantBits() >>> 16;
   }
 
   private Optional<Committed> lookUp(UUID id) throws OutcomeUnknownException, Refusal {
