@@ -8,4 +8,8 @@ it is rightly throttled, so `a_leader_that_is_swamped_stays` failed. The check n
 
 **Also.** `aborts` in `crates/cli/tests/cluster/http.rs` compared an abort's whole body, which now has `at`. It still does, and demands that `at` names the blamed operation's store, partition and key.
 
-**Review.** There has been none yet.
+**Review,** from reading, by a model that wrote neither change. Both are as strict.
+
+- The leader, too, turns a `Hindered` aside before it notes a reply for its throttle. The vote or refusal that follows one still counts as an answer.
+- `aborts` still compares the whole body. Within `at` it does not check `shard`, and either account of a transfer will do.
+- The same commit has the simulator take `Blamed` for an outcome. The history stores that as a plain abort, so every check of outcomes still sees it.

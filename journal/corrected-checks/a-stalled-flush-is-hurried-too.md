@@ -6,4 +6,5 @@
 
 **As strict?** The workload is the same, and the counts are still exact: none before the stall, two after it, and no more later. Without either rule the count is one.
 
-This has had no review yet.
+**Review,** from reading, by a model that did not write it. As strict. Without the older rule only the stalled flush is urgent, so the count is one and the test fails, as it did.
+A flush is begun again at most once, so that rule cannot make up the two. The demands before the stall and after it are still exact.

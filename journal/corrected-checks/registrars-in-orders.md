@@ -1,7 +1,7 @@
 # Checks that took the ledger for the registrar
 
 A new cluster's [registrars are in `orders`](../where-registrars-live.md). Four checks on `ledgerline dev` relied on their being in `payments`.
-In each, the two stores have changed places. Counts, timing and limits are the same. **This has had no review yet.**
+In each, the two stores have changed places. Counts, timing and limits are the same.
 
 | check | before | now |
 |---|---|---|
@@ -15,3 +15,11 @@ The simulator's scripts are unchanged, and keep their registrars in the ledger, 
 
 `commands::init_writes_a_file_once_and_a_wrong_file_is_named` takes a store out of a file, to leave its nodes in no group. The file was then refused sooner, since `registrars` named that store.
 The test now clears that list too, and demands the same complaint.
+
+**Review,** from reading, by a model that did not write them. All five are as strict for a new cluster.
+
+- In the first two, the dead store is again the one without registrars. The second's pause again stops both the cart's registrar and one of its operations.
+- The console's name for a registrar does not depend on the kind of store, so orders show it as well as payments did.
+- **The three scripts no longer cover an upgraded cluster,** and cannot show their bugs on an earlier build, whose registrars are in payments. For that, take them from before `0cb119cf`. CI runs none of them.
+- **Random seeds changed too,** which the page did not say. About three in four of those with orders now have their registrars there, and both placements are still drawn.
+  Nobody has checked that each old seed in `regressions.txt` still reaches the scene for which it was kept.

@@ -55,6 +55,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [An attempt to break regions, and the speed work beside them](breaking-regions-and-speed-work.md)
 - [Trying to break resumption without an operator](breaking-resumption.md)
 - [An attempt to break sales with SQL, and the back office's reads](breaking-sales-with-sql.md)
+- [A seed that seemed late, and a reading of explanations and deferred flushes](a-last-look-explanations-and-flushes.md)
 
 Three of their results have not been explained or cured:
 
