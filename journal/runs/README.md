@@ -57,6 +57,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [An attempt to break sales with SQL, and the back office's reads](breaking-sales-with-sql.md)
 - [A seed that seemed late, and a reading of explanations and deferred flushes](a-last-look-explanations-and-flushes.md)
 - [Failures, regions, on-call work and PostgreSQL](failures-regions-and-on-call.md)
+- [An attempt to break claims](breaking-claims.md)
 
 Three of their results have not been explained or cured:
 
