@@ -151,7 +151,8 @@ impl Caller {
 
     /// Whether it may be shown the partition's name and keys. An operator sees them among the locks too.
     pub fn may_see(&self, store: &str, partition: &str) -> bool {
-        self.has(|it| it.allows(Right::Read, store, partition) || Need::Monitor.is_met_by(it))
+        self.reads(store, partition) && self.is_verified().is_ok()
+            || self.may(Need::Monitor).is_ok()
     }
 
     /// Only orders need a verified token here. Status is most wanted when the catalog is down.
@@ -239,4 +240,28 @@ pub fn timeout(ms: Option<u32>) -> Result<Duration, Invalid> {
         return Err(Invalid::new("timeout_ms", problem));
     }
     Ok(timeout)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_token_that_may_have_been_revoked_sees_no_names_unless_it_is_an_operators() {
+        let sees = |permission: &str| {
+            let lease = Lease::until(Instant::now() + Duration::from_secs(3_600));
+            let permissions = Some([permission.parse().unwrap()].into());
+            let caller = Caller { permissions, lease, ..Caller::default() };
+            let verified = caller.may_see("seats", "gala/A");
+            caller.lease.renew(Instant::now());
+            let lapsed = caller.may_see("seats", "gala/A");
+            caller.lease.revoke();
+            [verified, lapsed, caller.may_see("seats", "gala/A")]
+        };
+        assert_eq!(sees("read:seats:gala/"), [true, false, false]);
+        assert_eq!(sees("read:seats:opera/"), [false; 3]);
+        assert_eq!(sees("monitor"), [true, true, false]);
+    }
 }
