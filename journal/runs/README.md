@@ -58,6 +58,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [A seed that seemed late, and a reading of explanations and deferred flushes](a-last-look-explanations-and-flushes.md)
 - [Failures, regions, on-call work and PostgreSQL](failures-regions-and-on-call.md)
 - [An attempt to break claims](breaking-claims.md)
+- [The daily jobs, from the guide alone](daily-jobs-from-the-guide.md)
 
 Three of their results have not been explained or cured:
 
