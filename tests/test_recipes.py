@@ -320,6 +320,7 @@ def test_a_card_is_voided_if_the_hold_is_lost_while_it_is_authorized(guide, mish
     held = guide.hold_for_card(provider, mishap, "order", block, 2, 2).value
     assert guide.hold_for_card(provider, mishap, "order", block, 2).value["seats"] == held["seats"]
     assert guide.hold_for_card(provider, mishap, "too late", block, 2) is None
+    assert guide.pay_by_card(provider, mishap, "too late") is False
     authorize = provider.authorize
 
     def lapse():

@@ -31,7 +31,7 @@ The gap should be wider where the refund's decision leader is in another region.
 
 The seats that are given are still free, adjacent and of the class. If there is no other run the pick waits, so `none_left` stays true.
 [The reference](../../docs/api.md#best-available-seats) excepts seats that an "unfinished" transaction is changing, but a caller takes an acknowledged one for finished.
-Either it should say that seats freed a moment ago may be passed over, or a pick should wait for an earlier intent that would free a better run. There is no expected failure for this yet.
+Either it should say that seats freed a moment ago may be passed over, or a pick should wait for an earlier intent that would free a better run. It is [an open bug](../bugs/claim-misses-a-refund.md).
 
 ## What held
 

@@ -24,6 +24,9 @@ Each mechanism but the explanations, the recipes and the resting flushes was the
 | [Added groups](breaking-added-groups.md) | A cancelled sale after every coordinator went back to old disks, and a wait | [A forgotten growth](../bugs/forgotten-growth-stops-takeovers.md) |
 | [Regions and speed work](breaking-regions-and-speed-work.md) | A false `too_large`, and slow moves | [The catalog stays away](../bugs/catalog-stays-away-while-healing.md) |
 | [Sales with SQL](breaking-sales-with-sql.md) | Six faults, of which four parted a row from its seat | [In Go, SQL after a rollback](../bugs/sql-after-a-rollback-commits-alone.md) |
+| [Claims](breaking-claims.md) | | [A lone buyer can miss seats that were just refunded](../bugs/claim-misses-a-refund.md) |
+| [Explanations](a-last-look-explanations-and-flushes.md), only read | A cut-off coordinator showed keys' names to a revoked token | |
+| [The daily jobs](daily-jobs-from-the-guide.md) | Misleading prose | The refund recipe misses card sales, and the seat map rescans every seat |
 | Many machines | [Aborts that starved](../where-the-time-goes.md#aborts-that-starved) | |
 
 ## The blind drill
