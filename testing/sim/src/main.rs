@@ -35,6 +35,9 @@ struct Args {
     /// The first of them [default: a fresh one].
     #[arg(long, value_name = "SEED")]
     first: Option<u64>,
+    /// Leave these out, since they show known issues.
+    #[arg(long, value_name = "SEED", value_delimiter = ',', conflicts_with = "seed")]
+    except: Vec<u64>,
     /// Run only seeds whose groups have all twelve coordinators, and so make parcels.
     #[arg(long, conflicts_with = "seed")]
     twelve: bool,
@@ -71,10 +74,11 @@ fn run_many(args: &Args) -> Result<()> {
     println!("{} seeds from {first}, on {threads} threads", args.seeds);
     let started = Instant::now();
     let of_twelve = (FIRST_WIDE_SEED + first..).filter(|&seed| group_size(seed) == 12);
-    let seeds = match args.twelve {
+    let mut seeds: Vec<u64> = match args.twelve {
         true => of_twelve.take(args.seeds as usize).collect(),
         false => seeds_of_all_sizes(first..first + args.seeds),
     };
+    seeds.retain(|seed| !args.except.contains(seed));
     let report = runner::run_seeds(&seeds, &args.story, threads, args.failures);
 
     let mut unreached = probes::left_to_stories()?;

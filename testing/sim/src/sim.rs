@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use ledgerline_history::{Ask, Terms, check};
 use ledgerline_model::{
     AppId, NodeId, Op, Query, Read, ReadRequest, Rejection, StoreKind, Text, Topology, Transaction,
-    TxnId, doc, kv, ledger, limits,
+    TxnId, doc, kv, layout::ClusterVersion, ledger, limits,
 };
 use ledgerline_protocol::{
     Admin, CommitPlan, MissingStore, ReadPlan, Request, RequestId, Response, TxnKey,
@@ -144,7 +144,10 @@ impl Sim {
                 .map(Request::Read)
                 .or_else(|bad| MissingStore::in_reads(topology, &read.reads, bad)),
         };
-        if self.is_too_early_to_claim() {
+        // A node that is cut off hears of an upgrade late.
+        if self.is_too_early_to_claim()
+            || topology.layout().versions.active < ClusterVersion::CLAIMS
+        {
             self.history.refuses_claims_until = Some(self.now());
         }
         let id = self.history.sent(ask, Some(node), self.now());
