@@ -59,6 +59,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Failures, regions, on-call work and PostgreSQL](failures-regions-and-on-call.md)
 - [An attempt to break claims](breaking-claims.md)
 - [The daily jobs, from the guide alone](daily-jobs-from-the-guide.md)
+- [The peak after resting flushes](the-peak-after-resting-flushes.md)
 
 Three of their results have not been explained or cured:
 

@@ -22,11 +22,18 @@ Its oldest lock in the timed phase was 3.2 s, and the audit also fails on one of
 ## The whole peak
 
 `ledgerline bench workloads/peak.toml --shape brambleway`, with release builds, on a virtual machine of 32 AMD EPYC cores that ran nothing else. `372662da`, whose groups are of five, and `74a915fb` took turns in that order, with no run discarded.
-[The benchmarks](../../docs/benchmarks.md#the-peak) have the rates and the buyers' waits. All six runs passed both audits. Times are in ms, and a pair is a median and a p99.
+All six runs passed both audits. Times are in ms, and a pair is a median and a p99.
 
 | | `74a915fb`, first | second | third | `372662da`, first | second | third |
 |---|--:|--:|--:|--:|--:|--:|
 | The host took | 5% | under 1% | under 1% | 48% | 11% | under 1% |
+| Bought, thousands a second | 81.1 | 81.3 | 81.2 | 39.7 | 79.9 | 81.2 |
+| Gave up | 31 | 0 | 0 | 2,660,303 | 77,806 | 0 |
+| Median, bought | 58 | 35 | 28 | infinite | 469 | 26 |
+| p99, bought | 5,233 | 332 | 242 | infinite | infinite | 1,281 |
+| p99, reads | 1,114 | 203 | 146 | infinite | 4,010 | 588 |
+| Servers' CPU, µs a checkout | 202 | 198 | 199 | 181 | 202 | 192 |
+| Bytes written for a checkout | 5,300 | 5,400 | 5,400 | 4,300 | 7,500 | 7,500 |
 | p99, the worse of winners' and losers' | 5,937 | 423 | 306 | infinite | infinite | 1,567 |
 | Worst second's p99 | 7,852 | 564 | 482 | infinite | infinite | 2,560 |
 | Generator late, p99 | 58.3 | 2.0 | 1.9 | 3,046 | 86.4 | 5.6 |
