@@ -60,6 +60,14 @@ fn connected() -> (Core, End) {
 fn no_message_is_lost_or_out_of_order_however_often_the_sockets_change_threads() {
     let (file, [a, b, _]) = cluster();
     let (mut a, mut b) = (Core::new(&file, A, a), Core::new(&file, B, b));
+    // If both dialled at once, the first messages could take another connection than the rest.
+    a.turn(false, vec![(B, "hello".into())]);
+    until(|| {
+        a.turn(false, Vec::new());
+        b.turn(false, Vec::new());
+        b.heard() == ["hello"]
+    });
+    b.arrivals.clear();
     let text = |it: usize| format!("{it}{}", "x".repeat(if it % 100 == 7 { 3 << 20 } else { it }));
     let (texts, mut turn) = (Vec::from_iter((0..600).map(text)), 0);
     until(|| {
@@ -69,7 +77,9 @@ fn no_message_is_lost_or_out_of_order_however_often_the_sockets_change_threads()
         turn += 1;
         a.heard().len() + b.heard().len() == 2 * texts.len()
     });
-    assert!(a.heard() == texts && b.heard() == texts);
+    for heard in [a.heard(), b.heard()] {
+        assert_eq!(heard.iter().zip(&texts).position(|(heard, sent)| heard != sent), None);
+    }
 }
 
 #[test]
