@@ -71,3 +71,12 @@ failed that rule, and this one passed its audit. The shard remembers the run onl
 | `best-available-one-block.toml --time-scale 0.6`, 30,000 a second | 63, 32, 42 | 288, 132, 138 | |
 
 The race meets its 50 ms. One block carries the rate, with nobody giving up, but misses it. The host took 8% of the cores in its first run.
+
+`32e89c5d`, after [the work on the shard's leader](a-busy-shard-leader.md), in the same way:
+
+| workload | median | p99, winners | p99, losers |
+|---|--:|--:|--:|
+| The race | 12, 12, 11 | 27, 17, 15 | 27, 25, 25 |
+| One block, 30,000 a second | 21, 18, 19 | 107, 59, 42 | |
+
+One block now meets 50 ms in one run of three.
