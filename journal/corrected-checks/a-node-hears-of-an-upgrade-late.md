@@ -8,4 +8,5 @@ The checker allowed that only until the simulator's own layout had the version, 
 **It is less strict:** a node that never heard of the upgrade would pass this check.
 
 **The two seeds.** Both show [an open bug](../bugs/unfinished-refounding-stops-a-shard.md), and are now expected failures. The fixed seeds leave 5000002000202 out, and `seeds.rs` runs it in all four routine stories.
+Seed 1000021 of `upgrade` has likewise left its range, for [another](../bugs/timer-waits-for-room-beside-a-stopped-shard.md).
 Seed 861994503832 was kept for [an earlier bug](../bugs/overruled-replica-strands-its-shard.md), which still has its script and its planted mistake.

@@ -29,7 +29,7 @@ Each mechanism but the explanations, the recipes and the resting flushes was the
 | [Claims](breaking-claims.md) | | [A lone buyer can miss seats that were just refunded](../bugs/claim-misses-a-refund.md) |
 | [Explanations](a-last-look-explanations-and-flushes.md), only read | A cut-off coordinator showed keys' names to a revoked token | |
 | [The daily jobs](daily-jobs-from-the-guide.md) | Misleading prose | The refund recipe misses card sales, and the seat map rescans every seat |
-| CI's fixed seeds | | [An unfinished refounding stops a shard](../bugs/unfinished-refounding-stops-a-shard.md) |
+| CI's fixed seeds | | [An unfinished refounding stops a shard](../bugs/unfinished-refounding-stops-a-shard.md), and [a timer waits for room](../bugs/timer-waits-for-room-beside-a-stopped-shard.md) |
 | Many machines | [Aborts that starved](../where-the-time-goes.md#aborts-that-starved) | |
 
 ## The blind drill
