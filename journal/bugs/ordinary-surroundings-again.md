@@ -41,3 +41,9 @@ To learn that *no* member has some log still takes each silent one's timeout.
 | The console listed timers' registrars as accounts | They share one row, which says what it is. | `tests/test_console.py` |
 
 Kubernetes, a boot under systemd and Amazon's own S3 were not run.
+
+## The reports' names
+
+Each had a script, which now passes: `archive-waits-for-each-silent-coordinator`, `cancelled-calls-end-the-connection`, `cancelled-removal-blocks-drains`, `clients-stop-at-a-silent-address`, `late-reset-ends-a-restore`,
+`locked-bucket-takes-no-backup`, `s3-misreads-a-bundle-with-a-mark`, `split-pages-for-a-day`, `typescript-ignores-extra-authorities` and `unit-starts-before-the-clock-is-set`.
+So do `hottest-names-accounts-that-do-not-exist`, since the console labels registrars, and `slow-scan-blames-a-snapshot`, since the error now points to a pin or to `after`.

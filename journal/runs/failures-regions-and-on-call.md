@@ -49,3 +49,6 @@ A model that had only the manual and the command was given four ids, from a froz
 - The rates with PostgreSQL come from a busy machine, and predate `62fbd677`.
 - Clusters of `c05bddb9` keep their timers' registrars in the ledger.
 - The manual is over its 32,000 words, and the changelog over its 2,000.
+- Reviews of three changed checks: [a late upgrade](../corrected-checks/a-node-hears-of-an-upgrade-late.md), which is less strict, [two dials](../corrected-checks/both-ends-dial-at-once.md) and [two wiped replicas](../corrected-checks/two-wiped-replicas.md). Nobody has gone through every other removed line of a test.
+- `earlier-clients.sh` on the final build.
+- Splitting `archiver.rs`, `files.rs` and `rejoin.rs`, which have 625 to 706 lines.
