@@ -17,32 +17,24 @@
 //! A segment is written only if its number is free, so archivers cannot disagree. Pruning frees numbers again, but
 //! only below the oldest base that stays, where nobody reads.
 
+mod contents;
+mod names;
+
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
+use ledgerline_model::Timestamp;
 use ledgerline_model::layout::{ClusterVersion, Layout};
-use ledgerline_model::{GroupId, Timestamp, Topology, cluster::Retention};
 use ledgerline_protocol::codec;
-use ledgerline_protocol::lending::{LogCursor, Stretch};
-use ledgerline_replica::lending::image::Image;
-use ledgerline_storage::table::RunInfo;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
+pub use self::contents::*;
+pub use self::names::*;
 use crate::Place;
-use crate::dates::ReadIn;
-use crate::losses::{Losses, ShardLosses};
 
-const FORMAT: u32 = 1;
-const IDENTITY: &str = "identity";
-const IDENTITY_COPY: &str = "layouts/identity";
-pub const IDENTITIES: [&str; 2] = [IDENTITY, IDENTITY_COPY];
-const LAYOUT_COPY: &str = ".copy";
-pub const HEAD: &str = "head";
-/// A run is stored in pieces of this size, so that memory does not grow with it.
-pub const PIECE_BYTES: u64 = 8 << 20;
 /// How many files are read at once.
 pub const READ_AHEAD: usize = 8;
 const SAMPLED_PIECES: usize = 4;
@@ -54,245 +46,9 @@ pub struct Archive<P> {
     spurned_layouts: Vec<Timestamp>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Identity {
-    /// Random.
-    pub id: u64,
-    pub cluster: String,
-    /// As the cluster had it when a backup or an archiver last began, like the next.
-    pub retention: Retention,
-    pub is_secure: bool,
-}
-
-/// The numbers that the next ones will get, unless a writer has yet to note its last.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Head {
-    pub segments: u64,
-    pub bases: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Segment {
-    pub summary: Summary,
-    pub logs: Vec<(GroupId, Stretch)>,
-    /// Asked for after these logs were read, of the shards that have had a new leader since they last answered.
-    #[serde(skip)]
-    pub losses: ShardLosses,
-    /// `None` if it decides nothing, or is from before cluster version 18.
-    #[serde(skip)]
-    pub read_in: Option<ReadIn>,
-}
-
-/// Any number of these follow a [`Segment`].
-#[derive(Serialize, Deserialize)]
-enum SegmentTail {
-    Losses(ShardLosses),
-    ReadIn(ReadIn),
-}
-
-/// Where the archive stands after a segment.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Summary {
-    pub number: u64,
-    /// The number of the first segment since which no log has a gap.
-    pub chain: u64,
-    pub resolved: Timestamp,
-    pub layout: Timestamp,
-    /// Of the catalog, and of each decision group.
-    pub cursors: Vec<(GroupId, LogCursor)>,
-    /// The seconds that began in its part of the catalog's log, or else the last one before, each with the
-    /// timestamp that had been reached by then. See [`dates`](crate::dates).
-    pub dates: Vec<(u64, Timestamp)>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Base {
-    pub number: u64,
-    /// When it was complete, by the archiver's clock.
-    pub unix_ms: u64,
-    pub chain: u64,
-    /// No checkpoint is older than the end of this segment.
-    pub segment: u64,
-    /// No checkpoint has a commit above this.
-    pub earliest: Timestamp,
-    pub layout: Timestamp,
-    pub parts: Vec<Part>,
-    /// Those that it follows.
-    #[serde(skip)]
-    pub losses: Losses,
-}
-
-/// Any number of these follow a [`Base`].
-#[derive(Serialize, Deserialize)]
-enum Tail {
-    Losses(Losses),
-}
-
-/// One group's checkpoint.
-#[derive(Serialize, Deserialize)]
-pub struct Part {
-    pub group: GroupId,
-    pub image: Image,
-    /// For each run, the base that stored it.
-    pub stored_by: Vec<u64>,
-}
-
-#[derive(Clone, Copy)]
-pub struct StoredRun {
-    pub base: u64,
-    pub group: GroupId,
-    pub info: RunInfo,
-}
-
 #[derive(Debug, thiserror::Error)]
 #[error("{0} is damaged, cut short, or from another archive")]
 struct Damaged(String);
-
-pub fn segment_name(number: u64) -> String {
-    format!("log/{number:012}")
-}
-
-pub fn base_name(number: u64) -> String {
-    format!("bases/{number:06}")
-}
-
-pub fn floor_name(number: u64) -> String {
-    format!("pruned/{number:06}")
-}
-
-pub fn floor_number(name: &str) -> Option<u64> {
-    number_in(name).filter(|&it| floor_name(it) == name)
-}
-
-pub fn segment_number(name: &str) -> Option<u64> {
-    number_in(name).filter(|&it| segment_name(it) == name)
-}
-
-pub fn base_number(name: &str) -> Option<u64> {
-    number_in(name).filter(|&it| base_name(it) == name)
-}
-
-/// `None` unless it is exactly the name of a piece.
-pub fn base_of_piece(name: &str) -> Option<u64> {
-    let fields = Vec::from_iter(name.rsplit('/').next()?.split('-'));
-    let [group, hash, bytes, piece] = fields[..] else { return None };
-    let (group, hash) = (GroupId(group.parse().ok()?), u64::from_str_radix(hash, 16).ok()?);
-    let (bytes, piece) = (bytes.parse().ok()?, piece.parse().ok()?);
-    number_in(name).filter(|&base| piece_name(base, group, hash, bytes, piece) == name)
-}
-
-/// Whether an archive could have a file of exactly this name.
-pub fn is_own_name(name: &str) -> bool {
-    layout_version(name.strip_suffix(LAYOUT_COPY).unwrap_or(name)).is_some()
-        || [HEAD, IDENTITY, IDENTITY_COPY].contains(&name)
-        || floor_number(name).is_some()
-        || segment_number(name).or(base_number(name)).or(base_of_piece(name)).is_some()
-}
-
-pub(crate) fn layout_version(name: &str) -> Option<Timestamp> {
-    name.strip_prefix("layouts/")?.parse().ok().filter(|&it| layout_name(it) == name)
-}
-
-fn layout_name(version: Timestamp) -> String {
-    format!("layouts/{version}")
-}
-
-fn piece_name(base: u64, group: GroupId, hash: u64, bytes: u64, piece: u64) -> String {
-    format!("runs/{base:06}/{group}-{hash:016x}-{bytes}-{piece}")
-}
-
-/// The number that follows a name's first directory.
-fn number_in(name: &str) -> Option<u64> {
-    name.split('/').nth(1)?.parse().ok()
-}
-
-impl Identity {
-    fn decode(content: &[u8]) -> Result<Self> {
-        let (format, identity) = codec::decode_first::<u32>(content)?;
-        ensure!(format == FORMAT, "identity: this build cannot read archives of format {format}");
-        Ok(codec::decode(identity)?)
-    }
-
-    fn sealed_as(&self, name: &str) -> Bytes {
-        seal(0, name, codec::encode(&(FORMAT, self)))
-    }
-}
-
-impl Segment {
-    pub fn empty(summary: Summary) -> Self {
-        Self { summary, logs: Vec::new(), losses: ShardLosses::new(), read_in: None }
-    }
-
-    fn decode(content: &[u8]) -> Result<Self, codec::Malformed> {
-        let (mut segment, tail) = codec::decode_first::<Self>(content)?;
-        for part in codec::decode_each(tail) {
-            match part? {
-                SegmentTail::Losses(losses) => segment.losses = losses,
-                SegmentTail::ReadIn(it) => segment.read_in = Some(it),
-            }
-        }
-        Ok(segment)
-    }
-
-    /// Where each group's log begins here.
-    pub fn starts(&self) -> impl Iterator<Item = (GroupId, LogCursor)> {
-        self.summary.cursors.iter().map(|&(group, end)| {
-            (group, self.logs.iter().find(|it| it.0 == group).map_or(end, |it| it.1.after))
-        })
-    }
-
-    /// Its number does not show that: the place may have been put back, and the other one written anew.
-    pub fn follows_on_from(&self, last: &Summary) -> bool {
-        // The log of a decision group that has been added is read from its beginning.
-        let mut starts = self.starts();
-        self.summary.chain == last.chain
-            && starts.by_ref().take(last.cursors.len()).eq(last.cursors.iter().copied())
-            && starts.all(|(_, it)| it == LogCursor::default())
-    }
-}
-
-impl Summary {
-    /// All that the next segment rests on.
-    fn ending(&self) -> Vec<u8> {
-        codec::encode(&(self.number, self.chain, &self.cursors))
-    }
-}
-
-impl Base {
-    fn decode(content: &[u8]) -> Result<Self, codec::Malformed> {
-        let (mut base, tail) = codec::decode_first::<Self>(content)?;
-        for part in codec::decode_each(tail) {
-            let Tail::Losses(losses) = part?;
-            base.losses = losses;
-        }
-        Ok(base)
-    }
-
-    pub fn catalog(&self) -> Result<&Image> {
-        let part = self.parts.iter().find(|it| it.group == Topology::CATALOG);
-        Ok(&part.context("a base has no catalog")?.image)
-    }
-
-    pub fn pieces(&self) -> impl Iterator<Item = String> {
-        self.parts.iter().flat_map(Part::runs).flat_map(StoredRun::pieces)
-    }
-}
-
-impl Part {
-    pub fn runs(&self) -> impl Iterator<Item = StoredRun> {
-        let runs = self.stored_by.iter().zip(&self.image.runs);
-        runs.map(|(&base, &info)| StoredRun { base, group: self.group, info })
-    }
-}
-
-impl StoredRun {
-    /// The last is written last, and only once the run has matched its hash.
-    pub fn pieces(self) -> impl DoubleEndedIterator<Item = String> {
-        let Self { base, group, info: RunInfo { hash, bytes, .. } } = self;
-        let name = move |piece| piece_name(base, group, hash, bytes, piece);
-        (0..bytes.div_ceil(PIECE_BYTES)).map(name)
-    }
-}
 
 impl<P: Place> Archive<P> {
     /// It does not read a layout or a copy of the identity that is among `without`.
