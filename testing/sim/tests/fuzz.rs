@@ -11,6 +11,9 @@ use ledgerline_sim::cluster::platter::Edit;
 use ledgerline_sim::{Dice, Setup, Sim, ms};
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Changes a little, so that a decoder gets deep into the input before it meets the change.
 fn mangle(bytes: &mut Vec<u8>, other: &[u8], dice: &mut Dice) {
     let at = dice.usize(..=bytes.len());

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use clap::ValueEnum;
 use ledgerline_sim::{Story, runner, seeds_of_all_sizes};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A run on slow machines costs several times as much as these.
 const QUICK: [Story; 2] = [Story::Storm, Story::Limits];
 

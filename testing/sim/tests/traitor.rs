@@ -14,6 +14,9 @@ use ledgerline_sim::clients::{Clients, Everyday};
 use ledgerline_sim::{Dice, Setup, Sim, ms, us};
 use rayon::prelude::*;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// What the traitor makes of a message that it has overheard: a copy, and some harmful variants.
 /// A store's own word on a branch, a read or a survey is left out, because that is believed.
 fn forgeries(overheard: Message, to: NodeId, (traitor, own): (NodeId, &Group)) -> Vec<Message> {
