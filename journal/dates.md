@@ -36,3 +36,11 @@ The first version also stopped commits for 0.75 s when every clock was put back,
 **Cost.** If the catalog's log takes nothing for 3 s, reads stop too, where they used to go on. Losing the date can hold up timestamps once for 0.75 s.
 With an even number of coordinators, of which exactly half are up and all of those wrong alike by under three hours, dates and timers follow them.
 At first they followed by any amount, until [the checker](corrected-checks/dates-are-bounded.md) found a commit dated a year ahead.
+
+## When too few clocks are heard
+
+- The coordinators tell each other their dates four times a second. A reading counts only if it answers a question within 2 s, so one that a pause or a link has held up is never taken for the present. A coordinator with such answers from no majority makes its timers a second longer.
+- Idle coordinators count too, unless no majority of all is heard. Then only those that hold a replica do, since a replaced one may be gone for good.
+- One that has started and hears no majority dates its ids by a decision group's log. So does one that starts among too few clocks to outvote a wrong one, unless the catalog has logged that clock's error. It counts timers from the later clock.
+- If the two differ by over three hours, or a quarter of `outcomes_s` if that is less, commits that set timers wait for another coordinator. They also wait for 2 s after a step of its own clock that no majority outvotes.
+- Time for which every coordinator was suspended does not count for timers or pins. Old versions expire by elapsed time alone.
