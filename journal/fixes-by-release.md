@@ -2,7 +2,7 @@
 
 [The changelog](../CHANGELOG.md) has the upgrade steps, and one line for each kind of fix. This is the long list, and [the bug reports](bugs/README.md) have the causes.
 
-## After c05bddb9
+## 0.4
 
 ### Changed
 
@@ -42,7 +42,7 @@
 - A shard whose disks hang no longer fills the coordinators' memory.
 - A commit of many contended keys no longer starves, and a blocked transaction gives up its keys in other shards.
 
-## c05bddb9
+## 0.3 (c05bddb9)
 
 ### Fixed
 
@@ -146,7 +146,7 @@ Clients:
 - The Java client outlasts a full executor and an `OutOfMemoryError`, and takes host names with an underscore or a final dot.
 - Every client takes a `ca.crt` with byte-order marks, and those that read the file take UTF-16.
 
-## 372662da
+## 0.2 (372662da)
 
 ### Added
 
