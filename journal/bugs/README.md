@@ -46,6 +46,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
 - [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back
 - [resent-cart-drops-its-changes](resent-cart-drops-its-changes.md): A cart lapsed during a replay, and sending it again dropped its changes
+- [sql-after-a-rollback-commits-alone](sql-after-a-rollback-commits-alone.md): SQL after a body's rollback was committed without its sale
 - [wrong-question-finds-nothing](wrong-question-finds-nothing.md): A filter with a path, or a misspelt account, found nothing in silence
 - [securing-changes-a-pin](securing-changes-a-pin.md): After a cluster was secured, renewing a pin gave a new snapshot
 - [python-commits-a-failed-future](python-commits-a-failed-future.md): A body whose work had failed committed the rest

@@ -1,15 +1,24 @@
-# SQL that follows a body's own rollback is committed without its sale
+# SQL that followed a body's own rollback was committed without its sale
 
-**What you would see.** A sale with [SQL in your own PostgreSQL](../../docs/postgres.md) fails with `cursor "ledgerline" does not exist`, and no seat is sold. Yet some of its rows are there.
+**How it showed.** A sale with [SQL in your own PostgreSQL](../../docs/postgres.md) failed with `cursor "ledgerline" does not exist`, and no seat was sold. Yet some of its rows were there.
+[An independent test](../runs/breaking-sales-with-sql.md) found it in Go. No release had the call.
 
-**What to do.** Never end the transaction in the body. To go on after an error, roll back to a savepoint. In Go, do not pass the connection to code that calls `Begin`.
+**Cause.** After `ROLLBACK`, or a `COMMIT` that failed, pgx commits each statement at once. psycopg and JDBC begin a new transaction, which the body could commit. So all three had it.
 
-**Open.** [An independent test](../runs/breaking-sales-with-sql.md) found it.
+**Fix.** The body cannot end its transaction. Each client refuses the driver's methods for that, and any text with such a statement, before it is sent. A refusal fails the sale even if the body hides it, since that body takes its SQL for undone.
+Go's body gets a `pgx.Tx`, whose `Begin` makes a savepoint, and Java's a proxy. Python guards the connection itself.
 
-**Cause.** After `ROLLBACK`, pgx commits each statement at once, and the client regains control only when the body returns.
-psycopg and JDBC begin a new transaction instead, which the client rolls back. There the body must also commit that one to do harm.
+| option | verdict |
+|---|---|
+| Make the session read-only by default | Behind pgbouncer the setting would reach other callers, and the next statement may get another session. |
+| Refuse everything once the transaction has ended | It misses `ROLLBACK; INSERT …; COMMIT` in one text, and the status does not show `ROLLBACK AND CHAIN`. |
+| **Refuse the ending** | Chosen. It needs a scanner of 20 lines in each language, so that `'; end'` in a string is not taken for a statement. |
 
-**Towards a fix.** Making the session read-only by default would stop the writes, but behind pgbouncer that setting would reach other callers.
-Go's body could be given a `pgx.Tx` that refuses everything once its transaction has ended, which changes the call's signature.
+Only the last was built.
 
-**Expected to fail:** `test_sql_after_a_bodys_rollback_is_not_committed`, for Go, in `sdk/conformance/test_postgres.py`.
+**Limits.** SQL that goes around what the body was given is not guarded: Go's and Java's original connection, or a Python cursor that was not made by `cursor()` in the body. There the cursor `ledgerline` still fails a commit and the sale, but SQL after a rollback can commit.
+The `END` of a function's `BEGIN ATOMIC` is refused too. The scanner assumes `standard_conforming_strings`, which is the default.
+
+**Found on the way.** JDBC's `rollback()` prepares a named statement. Behind pgbouncer the next failed sale met it, and reported `prepared statement "S_1" already exists` in place of its own error. The client now sends the text.
+
+**Tests.** `test_sql_after_a_bodys_rollback_is_not_committed` has fourteen endings, with and without pgbouncer. Without the guard it left a row in all three languages. The two tests of the cursor now go around the guard.

@@ -9,7 +9,7 @@ Each was seen before its fix. The tests are in `sdk/conformance/test_postgres.py
 | cause | effect | fix |
 |---|---|---|
 | The body commits, as a library's helper may. All three languages. | **A row without its seat,** and an error that promises no change. | The cursor is `WITH HOLD`, so a commit runs its query, which fails. |
-| The body rolls back, and runs more SQL. Python and Go. | **A row without its seat.** | Python runs the body outside auto-commit, for one more round trip. [Go's is open](../bugs/sql-after-a-rollback-commits-alone.md). |
+| The body rolls back, and runs more SQL. Python and Go. | **A row without its seat.** | Python runs the body outside auto-commit, for one more round trip. [The whole kind was closed later](../bugs/sql-after-a-rollback-commits-alone.md). |
 | The body uses `SET LOCAL ROLE`, as for row-level security. All three. | **A seat without its row.** That role owned the prepared transaction, which the connection's role, and so the resolver's, may not end. | Deferred triggers run, and then the connection's role prepares. |
 | The blocking call is given an `AsyncConnection`. | **A seat without its row,** and success, since no statement was awaited. | `TypeError`. |
 | A restored cluster calls every earlier id that it never saw expired. | The resolver took that for a retention of seconds, and deleted the table of ids, which the manual says to compare after a restore. A resend of a whole sale raised **a false `Lost`**. | It deletes no id that is under two days old. |

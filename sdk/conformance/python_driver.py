@@ -227,11 +227,28 @@ async def count(client: AsyncClient, request: Message, meanwhile: list[Op]) -> M
     return {"outcome": "committed", "value": await client.transact(body, id=request.get("id"))}
 
 
+async def run_sql(connection: psycopg.AsyncConnection[Any], statement: str, way: str = "") -> None:
+    match way:
+        case "method":
+            await (connection.commit() if statement == "COMMIT" else connection.rollback())
+        case "query":
+            await connection.cursor().execute(query=psycopg.sql.SQL(statement))
+        case "batch":
+            await connection.cursor().executemany(statement.encode(), [()])
+        case "nested":
+            async with connection.transaction():
+                await connection.execute(statement)
+        case "around":
+            await psycopg.AsyncCursor(connection).execute(statement)
+        case _:
+            await connection.execute(statement)
+
+
 async def with_sql(client: AsyncClient, request: Message, ops: list[Op]) -> ledgerline.Committed:
     async def body(connection: psycopg.AsyncConnection[Any]) -> list[Op]:
-        for statement in request["sql"]:
+        for step in request["sql"]:
             with suppress(psycopg.Error) if request.get("key") == "hide" else nullcontext():
-                await connection.execute(statement)
+                await run_sql(connection, *step.split("|"))
         return ops
 
     async with AsyncExitStack() as stack:

@@ -3,13 +3,13 @@
 import subprocess
 import time
 from contextlib import contextmanager
+from itertools import product
 
 import pytest
 
 from databases import connect, database, pooler, resolver
 from drivers import BUILD_TOOLS, driving, finish
 from harness import BINARY, PATIENCE, dev, eventually, seats, tool
-from known_issues import StillBroken, known_issue
 from ledgerline import Aborted, Client
 from ledgerline._ids import _new_id_at
 from steps import add
@@ -95,7 +95,7 @@ def test_a_resend_settles_what_a_dead_caller_prepared(cluster, driver, shop, aud
     assert totals(auditor, shop, name) == (0, 0, 0)
 
 
-@pytest.mark.parametrize("sql", ["SELECT 1 / 0", "ROLLBACK; BEGIN"])
+@pytest.mark.parametrize("sql", ["SELECT 1 / 0", "ROLLBACK; BEGIN|around"])
 def test_a_body_that_hides_the_end_of_its_transaction_sells_nothing(
     driver, shop, auditor, name, sql
 ):
@@ -110,22 +110,42 @@ def test_an_id_from_a_clock_that_is_hours_ahead_locks_nothing(driver, shop, audi
     assert said == {"outcome": "rejected", "field": "id"} or "hours ahead" in said["outcome"]
 
 
-def test_a_body_cannot_commit_its_sql_alone(driver, shop, auditor, name):
-    said = finish(sell(driver, shop, name, "COMMIT"))["outcome"]
+@pytest.mark.parametrize("sql", ["COMMIT", "COMMIT|around"])
+def test_a_body_cannot_commit_its_sql_alone(driver, shop, auditor, name, sql):
+    said = finish(sell(driver, shop, name, sql))["outcome"]
     assert totals(auditor, shop, name) == (0, 0, 0)
     assert "must not commit" in said
 
 
-def test_sql_after_a_bodys_rollback_is_not_committed(
-    request, language, driver, shop, auditor, name
-):
-    if language == "go":
-        request.applymarker(known_issue("sql-after-a-rollback-commits-alone"))
-    said = finish(sell(driver, shop, name, "ROLLBACK", "INSERT INTO orders VALUES ('bob')"))
-    assert 'cursor "ledgerline" does not exist' in said["outcome"]
-    if (found := totals(auditor, shop, name)) == (0, 1, 0):
-        raise StillBroken("a row without its seat")
-    assert found == (0, 0, 0)
+def test_sql_after_a_bodys_rollback_is_not_committed(driver, shop, auditor, name):
+    insert = "INSERT INTO orders VALUES ('bob')"
+    endings = [
+        *(f"ROLLBACK|{way}" for way in ("", "method", "query", "batch", "nested", "around")),
+        *("COMMIT", "COMMIT|method", "end", "Abort", "ROLLBACK WORK AND CHAIN"),
+        "PREPARE TRANSACTION 'mine'",
+        f"ROLLBACK; {insert}; COMMIT",
+        f"SELECT 'a\\', E'\\'', $a$'$a$ AS b$c$; /* /* */ ' */ -- '\n rollback; {insert}; END",
+    ]
+    with pooler(shop, size=1) as (pooled, other):
+        for ending, dsn in product(endings, [shop.dsn, pooled]):
+            steps = ending, insert, "COMMIT"
+            said = finish(sell(driver, shop, name, *steps, key="hide", dsn=dsn, finisher=other))
+            assert totals(auditor, shop, name) == (0, 0, 0), ending
+            assert "must not commit or roll back" in said["outcome"], ending
+
+
+def test_a_body_may_use_savepoints_and_mention_a_rollback(driver, shop, auditor, name):
+    insert = "INSERT INTO orders VALUES ('bob')"
+    steps = [
+        f"SAVEPOINT a; {insert}; ROLLBACK TO a; {insert}; rollback work to savepoint a",
+        f"{insert}; SELECT 1 / 0|nested",
+        "SELECT '; end ', E'\\'; end ', $a$ $$; end $a$, 1 AS \"; end \" -- ; end",
+        "SELECT CASE WHEN true THEN 1 END /* /* */ ; end */",
+        "DO $$ BEGIN PERFORM 1; END $$",
+        f"{insert}|nested",
+    ]
+    assert finish(sell(driver, shop, name, *steps, key="hide"))["outcome"] == "committed"
+    assert totals(auditor, shop, name) == (1, 2, 0)
 
 
 @pytest.mark.parametrize("sql", ["SET LOCAL ROLE tenant", "SET ROLE tenant"])

@@ -31,9 +31,9 @@ type Client struct {
 	prefix string
 }
 
-// A Body runs your SQL in the open transaction, which it must not end, and returns the operations.
-// It must not call Begin either: pgx would not nest that, and SQL after its rollback is committed at once.
-type Body func(*pgx.Conn) ([]ledgerline.Op, error)
+// A Body runs your SQL in the open transaction, and returns the operations. It must use only the
+// Tx that it is given, and not the connection. The Tx refuses to end, and its Begin makes a savepoint.
+type Body func(pgx.Tx) ([]ledgerline.Op, error)
 
 // Options are for one call of [Client.Transact].
 type Options struct {

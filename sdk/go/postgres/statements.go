@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,16 +53,18 @@ func prepare(
 			_, _ = conn.Exec(ctx, "ROLLBACK")
 		}
 	}()
-	switch _, err = conn.Exec(ctx, fmt.Sprintf(begin, id)); code(err) {
+	var refusal error
+	tx, err := conn.BeginTx(ctx, pgx.TxOptions{BeginQuery: fmt.Sprintf(begin, id)})
+	switch code(err) {
 	case uniqueViolation, lockNotAvailable:
 		return nil, false, nil
 	case undefinedTable:
 		err = fmt.Errorf("ledgerline: start the resolver, which makes the table of ids: %w", err)
 	}
 	if err == nil {
-		ops, err = body(conn)
+		ops, err = body(guarded{tx, false, &refusal})
 	}
-	if err != nil {
+	if err = cmp.Or(refusal, err); err != nil {
 		return nil, false, err
 	}
 	// A wait for a synchronous standby that was cancelled ends with only a warning.

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -31,9 +32,9 @@ func withSQL(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		}
 		defer options.Finisher.Close(ctx)
 	}
-	committed, err := both.Transact(ctx, conn, options, func(conn *pgx.Conn) ([]ledgerline.Op, error) {
-		for _, statement := range r.SQL {
-			if _, err := conn.Exec(ctx, statement); err != nil && r.Key != "hide" {
+	committed, err := both.Transact(ctx, conn, options, func(tx pgx.Tx) ([]ledgerline.Op, error) {
+		for _, step := range r.SQL {
+			if err := runSQL(ctx, tx, step); err != nil && r.Key != "hide" {
 				return nil, err
 			}
 		}
@@ -45,4 +46,29 @@ func withSQL(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		return answer{"outcome": "lost"}, nil
 	}
 	return outcome(committed, err)
+}
+
+func runSQL(ctx context.Context, tx pgx.Tx, step string) (err error) {
+	switch statement, way, _ := strings.Cut(step, "|"); way {
+	case "method":
+		if statement == "COMMIT" {
+			return tx.Commit(ctx)
+		}
+		return tx.Rollback(ctx)
+	case "query":
+		rows, _ := tx.Query(ctx, statement)
+		rows.Close()
+		return rows.Err()
+	case "batch":
+		var batch pgx.Batch
+		batch.Queue(statement)
+		return tx.SendBatch(ctx, &batch).Close()
+	case "nested":
+		return pgx.BeginFunc(ctx, tx, func(tx pgx.Tx) error { return runSQL(ctx, tx, statement) })
+	case "around":
+		_, err = tx.Conn().Exec(ctx, statement)
+	default:
+		_, err = tx.Exec(ctx, statement)
+	}
+	return err
 }

@@ -32,8 +32,8 @@ def transact(
     """`body` runs your SQL on `connection`, and returns the operations. Both commit, or neither.
 
     It makes one try, and raises as `Client.commit` does. An error of the body or of psycopg means
-    that this call changed nothing. `Pending` and `Lost` mean that it has committed. The body must
-    not end the transaction.
+    that this call changed nothing. `Pending` and `Lost` mean that it has committed. A body that
+    tries to end the transaction fails, but it may use savepoints.
 
     With an `id`, saved beforehand, it takes effect at most once however often it is called. `app`
     is the token's application, by default LEDGERLINE_APP. Behind a pooler, `finisher` must be a

@@ -20,6 +20,7 @@ from .._ids import date_ms_of
 from .._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unresolvable
 from .._stores import Op
 from .._sync import Client
+from ._guard import guarded
 
 T = TypeVar("T")
 Steps: TypeAlias = Generator[Any, Any, T]
@@ -159,7 +160,7 @@ def _prepare(
     def hear(notice: errors.Diagnostic) -> None:
         severities.append(notice.severity_nonlocalized)
 
-    # Otherwise whatever the body ran after a rollback would be committed at once.
+    # An earlier cursor is not guarded. What it ran after a rollback would be committed at once.
     yield connection.set_autocommit(False)
     try:
         try:
@@ -171,7 +172,8 @@ def _prepare(
                 "there is no table ledgerline_ids, which the resolver makes. Start that: "
                 "python -m ledgerline.postgres resolve DSN"
             ) from missing
-        ops = yield body(connection)
+        with guarded(connection):
+            ops = yield body(connection)
         if not isinstance(ops, Sequence) or not all(isinstance(it, Op) for it in ops):
             raise TypeError("the body must return a list of operations")
         connection.add_notice_handler(hear)

@@ -7,6 +7,7 @@ import dev.ledgerline.Postgres;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,10 @@ final class WithSql {
       throws OutcomeUnknownException {
     Postgres.Body body =
         connection -> {
-          for (String sql : request.sql()) {
-            try (Statement statement = connection.createStatement()) {
-              statement.execute(sql);
+          for (String step : request.sql()) {
+            try {
+              String[] parts = (step + "|").split("\\|", -1);
+              runSql(connection, parts[0], parts[1]);
             } catch (SQLException failure) {
               if (!"hide".equals(request.key())) {
                 throw failure;
@@ -41,6 +43,36 @@ final class WithSql {
       return Map.of("outcome", incomplete.isLost() ? "lost" : "pending");
     } catch (SQLException failure) {
       return Map.of("outcome", failure.toString());
+    }
+  }
+
+  private static void runSql(Connection connection, String sql, String way) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      switch (way) {
+        case "method" -> {
+          if (sql.equals("COMMIT")) {
+            statement.getConnection().setAutoCommit(true);
+          } else {
+            connection.rollback();
+          }
+        }
+        case "query" -> connection.prepareStatement(sql).execute();
+        case "batch" -> {
+          statement.addBatch(sql);
+          statement.executeBatch();
+        }
+        case "nested" -> {
+          Savepoint savepoint = connection.setSavepoint();
+          try {
+            statement.execute(sql);
+          } catch (SQLException failure) {
+            connection.rollback(savepoint);
+            throw failure;
+          }
+        }
+        case "around" -> statement.unwrap(Statement.class).execute(sql);
+        default -> statement.execute(sql);
+      }
     }
   }
 

@@ -16,7 +16,10 @@ import java.util.UUID;
  * <p>It is safe for concurrent use, and keeps to the cluster that it first reached.
  */
 public final class Postgres implements AutoCloseable {
-  /** Runs your SQL in the open transaction, which it must not end, and returns the operations. */
+  /**
+   * Runs your SQL in the open transaction, and returns the operations. It must use only the
+   * connection that it is given, which refuses to end the transaction.
+   */
   @FunctionalInterface
   public interface Body {
     /** If this throws, nothing is committed. */

@@ -49,17 +49,24 @@ record PreparedTransaction(UUID id, String gid) {
   /** Returns the operations, or nothing if this call must not send them. */
   Optional<List<Op>> prepare(Connection connection, Postgres.Body body) throws SQLException {
     connection.setAutoCommit(false);
+    boolean isOpen = true;
     try (Statement statement = connection.createStatement()) {
       if (!begin(statement)) {
         return Optional.empty();
       }
-      List<Op> ops = List.copyOf(body.run(connection));
+      List<Op> ops = Guard.run(body, connection);
       statement.execute(PREPARE + name());
+      isOpen = false;
       // A wait for a synchronous standby that was cancelled ends with only a warning.
       return statement.getWarnings() == null ? Optional.of(ops) : Optional.empty();
     } finally {
       if (!connection.isClosed()) {
-        connection.rollback();
+        if (isOpen) {
+          // The driver's own rollback leaves a named statement, which a pooler's next caller meets.
+          try (Statement statement = connection.createStatement()) {
+            statement.execute("ROLLBACK");
+          }
+        }
         connection.setAutoCommit(true);
       }
     }
