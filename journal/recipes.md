@@ -17,3 +17,16 @@ the present balance, an index's move outside one, a lookup without a snapshot, a
 `tests/test_recipes.py` caught eight. It missed the one snapshot, having waited only until some store had dropped it. It now waits for each, and catches that too.
 
 The provider in the tests is a mock, and their snapshots last three seconds instead of a minute. Nothing was timed.
+
+## After the newcomer's run
+
+| what [it met](runs/daily-jobs-from-the-guide.md) | change |
+|---|---|
+| A cancelled event kept its card sales | Both ways to pay include `listing`, and a card's refund is queued for the provider. A queued step is now part of the key. Had the refund overwritten its capture, a worker's delete could have removed it undone. Key order puts the capture first. |
+| `settle_cards` did not return while sales went on | It does one page, as the other workers do. |
+| The seat map went through every seat for each page | It yields only the seats that have changed. After a gap it scans again, and yields the difference. |
+| It stood still for a block outside `EVENT/` | It follows the blocks' common prefix, so there is nothing to get wrong. |
+| `find_orders` read one order at a time | One read for each page. |
+| A midnight without a time zone | `close_day` refuses it. `timestamp_at` is released, and keeps Python's meaning of local time. |
+
+A repeated hold still leaves an unused payment at the provider, and a cancelled event frees no seats. The guide says both.

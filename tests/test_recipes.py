@@ -9,6 +9,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from datetime import datetime, timezone
+from functools import partial
 from itertools import chain, count, islice
 from random import Random
 from threading import Lock, Thread, Timer, get_ident
@@ -251,7 +252,7 @@ class Provider:
     """Loses every third answer, and notes any step that a real one would refuse."""
 
     def __init__(self):
-        self.states, self.refused, self.lost = {}, [], set()
+        self.states, self.refused, self.lost, self.done = {}, [], set(), set()
         self.turns, self.lock = count(), Lock()
 
     def create(self, amount):
@@ -260,9 +261,11 @@ class Provider:
 
     def step(self, payment, earlier, state):
         with self.lock:
+            is_repeat = (payment, state) in self.done
             if self.states[payment] in earlier:
                 self.states[payment] = state
-            elif self.states[payment] != state and state != "authorized":
+                self.done.add((payment, state))
+            elif not is_repeat and state != "authorized":
                 self.refused.append((payment, state))
             if next(self.turns) % 3 == 0 and (payment, state) not in self.lost:
                 self.lost.add((payment, state))
@@ -277,6 +280,14 @@ class Provider:
 
     def void(self, payment):
         self.step(payment, ["new", "authorized"], "void")
+
+    def refund(self, payment):
+        self.step(payment, ["captured"], "refunded")
+
+
+def settle_all(guide, provider):
+    while again(guide.settle_cards, provider):
+        pass
 
 
 def stock(client, block, places):
@@ -303,7 +314,7 @@ def test_a_card_is_charged_if_and_only_if_the_seats_are_kept_though_payments_is_
     with guide.cluster.paused(*frozen), mishaps(client, monkeypatch):
         told = at_once(buy, 2 * buyers)
         eventually("the lapses", lambda: not list(client.scan(seats.timers("cy"))))
-        at_once(lambda _: again(guide.settle_cards, provider), 2)
+        at_once(lambda _: settle_all(guide, provider), 2)
     paid = {order for order, it in states().items() if it["state"] == "paid"}
     assert {(order, order in paid) for order, _ in told} == {(it, bool(yes)) for it, yes in told}
     assert buyers / 3 <= len(paid) <= 2 * buyers / 3 and len(states()) == buyers
@@ -332,13 +343,13 @@ def test_a_card_is_voided_if_the_hold_is_lost_while_it_is_authorized(guide, mish
         else:
             lapse()
         if mishap == "lapse and void":
-            again(guide.settle_cards, provider)
+            settle_all(guide, provider)
         return again(authorize, payment)
 
     monkeypatch.setattr(provider, "authorize", slowly)
     assert not guide.pay_by_card(provider, mishap, "order")
     lapse()
-    again(guide.settle_cards, provider)
+    settle_all(guide, provider)
     assert provider.states[held["payment"]] == "void" and not provider.refused
     if mishap == "freed seat":
         failed = eventually("a failure", lambda: list(client.scan(seats.timers(state="failed"))))
@@ -381,6 +392,39 @@ def test_two_workers_refund_each_order_once_while_sales_race_the_cancellation(gu
     with mishaps(client, monkeypatch):
         at_once(sell_or_cancel, 8)
     assert_refunded_once(client, "rained", buyers)
+
+
+def test_a_cancelled_event_keeps_no_cards_money_while_sales_race_it(guide, monkeypatch):
+    client, provider, buyers = guide.client, Provider(), 150
+    stock(client, "off/A", buyers + 1)
+    sold = sell(guide, "off", 100)
+
+    def hold(n):
+        return again(guide.hold_for_card, provider, "di-off", f"card-{n}", "off/A", 1, 8)
+
+    def pay(n):
+        return again(guide.pay_by_card, provider, "di-off", f"card-{n}")
+
+    def go_on(n):
+        if n % 40 == 20:
+            again(guide.cancel_event, "off")
+        elif n % 10 == 0:
+            again(guide.settle_cards, provider)
+        hold(n + 60)
+        pay(n + 60)
+
+    with mishaps(client, monkeypatch):
+        paid = at_once(lambda n: hold(n) and n > 0 and pay(n), 60)
+        at_once(go_on, buyers - 60)
+    assert any(paid) and not pay(0) and hold(buyers) is None
+    eventually("the lapses", lambda: not list(client.scan(seats.timers("di-off"))))
+    at_once(lambda _: settle_all(guide, provider), 3)
+    ends = {"refunded": "refunded", "lapsed": "void"}
+    made = [it.value for it in client.scan(orders.scan("di-off"))]
+    assert {it["state"] for it in made} == set(ends) and not provider.refused
+    used = {payment: it for payment, it in provider.states.items() if it != "new"}
+    assert used == {it["payment"]: ends[it["state"]] for it in made}
+    assert_refunded_once(client, "off", sold)
 
 
 def test_a_refund_goes_on_after_a_kill_and_after_its_money_has_run_out(guide):
@@ -458,6 +502,8 @@ def test_a_day_is_closed_as_of_midnight_however_late_and_often(forgetful, monkey
     def closing(day):
         return {it.key: it.value for it in client.scan(orders.scan(f"closing/{day}"))}
 
+    with pytest.raises(ValueError, match="time zone"):
+        forgetful.close_day("monday", midnight.replace(tzinfo=None))
     trade(0)
     after_the_first(client, "commit", monkeypatch, go_on_trading)
     forgetful.close_day("monday", midnight)
@@ -491,7 +537,7 @@ def test_each_order_is_found_under_its_one_address_while_addresses_change(guide,
         at_once(work, 72)
     found = [it.key for email in emails for it in guide.find_orders(secret, email)]
     assert sorted(found) == [f"mailed-{n:02}" for n in range(12)]
-    assert guide.find_orders(secret, "nobody@example.com") == []
+    assert list(guide.find_orders(secret, "nobody@example.com")) == []
 
 
 def test_every_seat_map_was_once_true_and_the_last_is_now(guide, monkeypatch):
@@ -505,8 +551,10 @@ def test_every_seat_map_was_once_true_and_the_last_is_now(guide, monkeypatch):
             yield page
 
     def watch():
-        for taken in guide.seat_maps("map", blocks):
-            maps.append(taken)
+        taken = set()
+        for news in guide.seat_changes(blocks):
+            assert all((seat in taken) != is_taken for seat, is_taken in news.items())
+            maps.append(taken := taken ^ set(news))
             if ("map/A", "end") in taken:
                 return
 
@@ -532,6 +580,27 @@ def test_every_seat_map_was_once_true_and_the_last_is_now(guide, monkeypatch):
     assert places == sorted(set(places)) and next(pages) > 8
     last = str(next(moves) - 1)
     assert final == {("map/A", "end"), ("map/A", last), ("map/B", last)}
+
+
+def test_a_seat_map_follows_blocks_of_any_names_and_tells_only_the_news(guide):
+    client, blocks = guide.client, {"north", "south"}
+    client.commit(*(seats.put("north", str(n), "sold") for n in range(300)))
+    changes = guide.seat_changes(blocks)
+    assert len(next(changes)) == 300
+    client.commit(seats.put("south", "1", "sold"), seats.put("north", "1", "resold"))
+    assert next(changes) == {("south", "1"): True}
+    client.commit(seats.put("south", "2", "free/10"), seats.delete("north", "1"))
+    assert next(changes) == {("north", "1"): False}
+
+
+def test_a_customers_orders_are_read_a_page_at_a_time(guide, monkeypatch):
+    client, names = guide.client, [f"{n:03}" for n in range(250)]
+    index = partial(guide.index_order, guide.secret, "hal", email="hal@example.com")
+    client.commit(*chain(*([orders.put("hal", it, {}), *index(it)] for it in names)))
+    read_all, calls = client.read_all, count()
+    monkeypatch.setattr(client, "read_all", lambda *a, **k: (next(calls), read_all(*a, **k))[1])
+    assert [it.key for it in guide.find_orders(guide.secret, "hal@example.com")] == names
+    assert next(calls) < 10
 
 
 def test_nothing_that_is_left_of_an_erased_customer_can_be_read(guide, tmp_path):

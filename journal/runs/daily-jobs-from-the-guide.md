@@ -43,9 +43,9 @@ The vault seemed to grow 34 times in its first run. The second run gave 4 times,
 - The PostgreSQL example fails until you make a table `orders`, which the page did not mention.
 - After a plain `SELECT` on a default psycopg connection, `postgres.transact` raises "the connection is closed, or in a transaction already".
 
-## Changes that are still needed
+## Changes that it asked for
 
-The third and fifth have since been made.
+All have [since been made](../recipes.md#after-the-newcomers-run).
 
 1. Join the card and refund recipes: check the event and list the order in the paying commit, and queue a refund at the provider. Adding `sale_for` as it stands will not do, since it creates the order and pays from the ledger.
 2. `seat_maps` goes through every seat for each page of the feed: 3 ms a map at 4,000 seats, and 21 ms at 40,000. Keep `taken` up to date from the operations, and yield the changes. It should also refuse a block outside its prefix.
