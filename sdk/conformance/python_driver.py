@@ -312,7 +312,8 @@ def failure(error: Exception, id: str | None) -> Message:
 async def answer(request: Message) -> None:
     patience = request["cancel_after_ms"] / 1000 if "cancel_after_ms" in request else None
     try:
-        said = await asyncio.wait_for(perform(request), patience)
+        with ledgerline.traced(request.get("traceparent")):
+            said = await asyncio.wait_for(perform(request), patience)
     except Exception as error:
         said = failure(error, request.get("id"))
         if isinstance(error, ledgerline.Aborted) and error.at and "placed" in request:

@@ -8,7 +8,7 @@ import pytest
 
 from drivers import Driver, Message, finish
 from harness import PATIENCE, Cluster
-from steps import on_key, open_account, transfer
+from steps import add, on_key, open_account, transfer
 from test_data import committed
 
 
@@ -73,3 +73,29 @@ def test_a_commit_after_an_outage_leads_to_the_shard_that_was_silent(
         time.sleep(5)
     first = earlier_try(cluster, finish(commit)["id"])
     assert (first["reason"], first["at"]["shard"]) == ("unavailable", "orders-0"), first
+
+
+def test_a_commit_carries_its_own_trace_and_a_bad_one_fails_nothing(
+    driver: Driver, language: str, cluster: Cluster, name: str
+) -> None:
+    if language == "rust":
+        pytest.skip("its trace is a parsed type, which tests/test_explanations.py sends")
+    good = [f"00-{number:032x}-00f067aa0ba902b7-01" for number in (10, 11)]
+    bad = [None, "", "00-1", good[0].upper(), good[0] + "\n", good[0].replace("a-", "0-")]
+    bad.append(f"{good[0][:36]}{0:016}-01")
+    order, ids = on_key("doc.put", name, "first", body="{}"), [driver.new_id() for _ in range(9)]
+    committed(driver.commit(order))
+    # Only slow commits are explained. These travel together, and the last is interactive.
+    with cluster.paused(*cluster.group("seats-0")["members"]):
+        sales = [
+            driver.start("commit", ops=[add(name, "sold", 1)], id=id, traceparent=parent)
+            for id, parent in zip(ids, [*bad, good[0]], strict=False)
+        ]
+        time.sleep(1)
+    assert {finish(it)["outcome"] for it in sales} == {"committed"}
+    committed(driver.commit(on_key("doc.put", name, "d", body='{"count":0}')))
+    meanwhile = [on_key("doc.put", name, "d", body='{"count":10}')]
+    count = {"partition": name, "key": "d", "most": 99, "ops": meanwhile}
+    assert driver.call("count", **count, id=ids[8], traceparent=good[1])["reason"] == "conflict"
+    found = [get(cluster, f"transactions/{id}", explain="true")["explain"] for id in ids]
+    assert [it and it["traceparent"] for it in found] == [None] * len(bad) + good

@@ -124,6 +124,7 @@ const (
 func (c *Client) commit(
 	ctx context.Context, deadline time.Time, request *pb.CommitRequest, id uuid.UUID, origin idOrigin,
 ) (Committed, error) {
+	request.Traceparent = traceparentOf(ctx)
 	if origin == freshID {
 		if !c.dispatcher.clock.isChecked() {
 			// Bad input is refused at once, even if no coordinator answers.

@@ -45,6 +45,7 @@ interface Step extends Record<Text, string> {
 interface Request extends Record<"call" | "id" | "partition" | "key" | "sale", string> {
   n: number;
   placed?: boolean;
+  traceparent?: string;
   ops?: Step[];
   reads: [Step];
   snapshot?: string;
@@ -156,11 +157,12 @@ async function perform(request: Request): Promise<object> {
   const ops = request.ops?.map(op) ?? [];
   const signal = cancel_after_ms ? AbortSignal.timeout(cancel_after_ms) : undefined;
   const options = { timeoutMs: request.timeout_ms, signal };
+  const committing = { ...options, id, traceparent: request.traceparent };
   switch (request.call) {
     case "new_id":
       return { id: client.newId() };
     case "commit":
-      return { outcome: "committed", ...(await client.commit(ops, { ...options, id })) };
+      return { outcome: "committed", ...(await client.commit(ops, committing)) };
     case "lookup":
     case "resolve":
       return { outcome: "committed", ...(await client[request.call](id, options)) };
@@ -209,7 +211,7 @@ async function perform(request: Request): Promise<object> {
     case "body":
       return runBody(client, request.key, ops, options);
     case "count": {
-      const value = await client.transact((it) => count(it, request, ops), { ...options, id });
+      const value = await client.transact((it) => count(it, request, ops), committing);
       return { outcome: "committed", value: value ?? null };
     }
     default:

@@ -24,7 +24,11 @@ import { type Body, Transaction } from "./transaction.js";
 export interface CommitOptions extends CallOptions {
   /** An id from `newId` that you have saved. There is then one try, which is safe to repeat. */
   id?: string;
+  /** As in W3C Trace Context. A malformed one is ignored, so that a header cannot fail a sale. */
+  traceparent?: string;
 }
+
+const TRACEPARENT = /^00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}$/;
 
 export interface ReadOptions extends CallOptions {
   /** That of an earlier read, or a commit's timestamp. Snapshots last for about a minute. */
@@ -65,7 +69,7 @@ export class Client implements Disposable {
    * is lost. Unless it was given an id, it tries again under a new one after a transient abort.
    */
   async commit(ops: readonly Op[], options: CommitOptions = {}): Promise<Committed> {
-    const [requests, content] = [this.#requests(options, "id"), { ops: [...ops] }];
+    const [requests, content] = [this.#commits(options), { ops: [...ops] }];
     if (options.id !== undefined) return await requests.commit(content, Id.parse(options.id));
     return await retry(requests, (deadline) => requests.commit(content, undefined, deadline));
   }
@@ -74,14 +78,14 @@ export class Client implements Disposable {
    * Runs `body`, commits what it wrote, and returns its value. After a conflict, or another transient
    * abort, it runs `body` again, until the timeout. If `body` throws, nothing is committed.
    */
-  transact<T>(body: Body<T>, options?: CallOptions & { id?: undefined }): Promise<T>;
+  transact<T>(body: Body<T>, options?: CommitOptions & { id?: undefined }): Promise<T>;
   /**
    * With an id there is one run. A conflict is thrown, and a run that fails or writes nothing uses up
    * the id too. The value is `undefined` if another call has committed under the id.
    */
   transact<T>(body: Body<T>, options: CommitOptions): Promise<T | undefined>;
   async transact<T>(body: Body<T>, options: CommitOptions = {}): Promise<T | undefined> {
-    const requests = this.#requests(options, "id");
+    const requests = this.#commits(options);
     if (options.id !== undefined) return transactOnce(requests, body, Id.parse(options.id));
     return (await retry(requests, () => Transaction.run(requests, body))).value;
   }
@@ -173,6 +177,13 @@ export class Client implements Disposable {
 
   [Symbol.dispose](): void {
     this.close();
+  }
+
+  #commits(options: CommitOptions): Requests {
+    const [requests, { traceparent }] = [this.#requests(options, "id", "traceparent"), options];
+    if (typeof traceparent === "string" && TRACEPARENT.test(traceparent))
+      requests.traceparent = traceparent;
+    return requests;
   }
 
   #requests<T extends CallOptions>(options: T, ...others: (keyof T)[]): Requests {

@@ -27,6 +27,7 @@ const [COMMIT, READ] = [pb.CommitRequest.create(), pb.ReadRequest.create()];
 export class Requests {
   /** The earlier try that a commit names, so that an explanation leads to it. It may be empty. */
   retryOf = COMMIT.retryOf;
+  traceparent = COMMIT.traceparent;
 
   constructor(
     readonly dispatcher: Dispatcher,
@@ -47,9 +48,10 @@ export class Requests {
     savedId: Id | undefined,
     deadline: number = this.deadline(),
   ): Promise<Committed> {
+    const { retryOf, traceparent } = this;
     const callUnder = (id: Id): Call =>
       new Call(
-        { $case: "commit", value: { ...COMMIT, ...content, id: id.bytes, retryOf: this.retryOf } },
+        { $case: "commit", value: { ...COMMIT, ...content, id: id.bytes, retryOf, traceparent } },
         id,
         deadline,
       );

@@ -40,6 +40,7 @@ type request struct {
 	CancelAfterMs        int `json:"cancel_after_ms"`
 	ForMs                int `json:"for_ms"`
 	DSN, Finisher        string
+	Traceparent          string
 	SQL                  []string
 	Placed               bool
 }
@@ -78,7 +79,8 @@ func main() {
 			log.Fatal(err)
 		}
 		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), milliseconds(r.TimeoutMs))
+			traced := ledgerline.WithTraceparent(context.Background(), r.Traceparent)
+			ctx, cancel := context.WithTimeout(traced, milliseconds(r.TimeoutMs))
 			defer cancel()
 			if r.CancelAfterMs > 0 {
 				time.AfterFunc(milliseconds(r.CancelAfterMs), cancel)

@@ -41,6 +41,7 @@ from ._stores import (
     Version,
 )
 from ._sync import Client, Transaction
+from ._tracing import traced
 
 __all__ = [
     "ABSENT",
@@ -79,4 +80,5 @@ __all__ = [
     "dumps",
     "loads",
     "new_id",
+    "traced",
 ]

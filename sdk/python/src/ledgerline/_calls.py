@@ -13,6 +13,7 @@ from datetime import datetime, timezone
 from typing import Any, Generic, TypeAlias, TypeVar
 from urllib.parse import quote, urlencode
 
+from . import _tracing
 from ._batches import MOST_READS_EACH
 from ._changes import Changes, change_from
 from ._clock import CLOCK_HEADER, DATE_HEADER, Clock
@@ -278,7 +279,8 @@ class Cluster:
         is_unchecked = given_id is None and not self._clock.is_checked()
         id = self.new_id() if given_id is None else given_id
         texts = ",".join([op.text for op in ops])
-        body = f'{{"ops":[{texts}],' + encode({"id": id, **basis})[1:]
+        trace = {"traceparent": parent} if (parent := _tracing.current.get()) else {}
+        body = f'{{"ops":[{texts}],' + encode({"id": id, **basis, **trace})[1:]
         if is_unchecked:
             # Another call may have the clock checked before this one is sent.
             self._unchecked[id] = date_ms_of(id)

@@ -110,6 +110,7 @@ public final class Driver {
       int limit,
       String dsn,
       String finisher,
+      String traceparent,
       List<String> sql,
       long forMs,
       long timeoutMs,
@@ -141,8 +142,9 @@ public final class Driver {
             () -> {
               Map<String, Object> said = new HashMap<>(Map.of("n", request.n()));
               try {
+                LedgerlineClient traced = client.withTraceparent(request.traceparent());
                 said.putAll(
-                    perform(client.withTimeout(Duration.ofMillis(request.timeoutMs())), request));
+                    perform(traced.withTimeout(Duration.ofMillis(request.timeoutMs())), request));
               } catch (OutcomeUnknownException | RuntimeException failure) {
                 said.putAll(failure(failure));
                 if (failure instanceof AbortedException abort && request.placed()) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /**
  * All-or-nothing updates across independent data stores.
@@ -28,14 +29,20 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
   /** How often a wait for the cluster's date looks whether it is in vain. */
   private static final Duration DATE_WAIT = Duration.ofSeconds(1);
 
+  private static final Pattern TRACEPARENT =
+      Pattern.compile("00-(?!0{32})[0-9a-f]{32}-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}");
+
   private final Dispatcher dispatcher;
   private final Duration timeout;
   private final Executor executor;
+  private final String traceparent;
 
-  private LedgerlineClient(Dispatcher dispatcher, Duration timeout, Executor executor) {
+  private LedgerlineClient(
+      Dispatcher dispatcher, Duration timeout, Executor executor, String traceparent) {
     this.dispatcher = dispatcher;
     this.timeout = timeout;
     this.executor = executor;
+    this.traceparent = traceparent;
   }
 
   /** Returns a builder whose defaults come from the environment. */
@@ -45,7 +52,16 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
 
   /** Returns a view with another timeout. It shares this client's connections. */
   public LedgerlineClient withTimeout(Duration timeout) {
-    return new LedgerlineClient(dispatcher, checked(timeout), executor);
+    return new LedgerlineClient(dispatcher, checked(timeout), executor, traceparent);
+  }
+
+  /**
+   * Returns a view whose commits carry that W3C {@code traceparent}. One that is null or malformed
+   * is ignored, so that a caller's header cannot fail a sale.
+   */
+  public LedgerlineClient withTraceparent(String traceparent) {
+    boolean isSound = traceparent != null && TRACEPARENT.matcher(traceparent).matches();
+    return new LedgerlineClient(dispatcher, timeout, executor, isSound ? traceparent : "");
   }
 
   /**
@@ -247,7 +263,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
   /** Returns a client with connections of its own. */
   LedgerlineClient boundTo(Endpoint.Binding binding) {
     List<Endpoint> endpoints = dispatcher.given().stream().map(it -> it.boundTo(binding)).toList();
-    return new LedgerlineClient(new Dispatcher(endpoints), timeout, executor);
+    return new LedgerlineClient(new Dispatcher(endpoints), timeout, executor, traceparent);
   }
 
   Results readAt(Optional<Timestamp> snapshot, List<? extends Read<?>> reads) {
@@ -256,7 +272,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
 
   /** None of the caller's code follows these requests, so they need no other thread. */
   Requests blocking() {
-    Requests requests = new Requests(dispatcher, timeout, Runnable::run);
+    Requests requests = new Requests(dispatcher, timeout, Runnable::run, traceparent);
     if (Thread.currentThread().isInterrupted()) {
       requests.cancel();
     }
@@ -268,7 +284,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> async(Function<Requests, CompletableFuture<T>> start) {
-    Requests requests = new Requests(dispatcher, timeout, executor);
+    Requests requests = new Requests(dispatcher, timeout, executor, traceparent);
     return requests.cancellable(start.apply(requests));
   }
 
@@ -348,7 +364,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
     /** Returns a client, which connects in the background. */
     public LedgerlineClient build() {
       return new LedgerlineClient(
-          new Dispatcher(Endpoint.parse(urls, token, caFile)), timeout, executor);
+          new Dispatcher(Endpoint.parse(urls, token, caFile)), timeout, executor, "");
     }
 
     private static Optional<String> variable(String name) {

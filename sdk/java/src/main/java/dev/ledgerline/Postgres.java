@@ -88,6 +88,11 @@ public final class Postgres implements AutoCloseable {
     }
   }
 
+  /** Returns a view, as {@link LedgerlineClient#withTraceparent} does. */
+  public Postgres withTraceparent(String traceparent) {
+    return new Postgres(client.withTraceparent(traceparent), prefix);
+  }
+
   /**
    * Commits both the body's SQL and its operations, or neither. It makes one try. After an {@link
    * SQLException} or a {@link LedgerlineException}, this call has changed nothing.

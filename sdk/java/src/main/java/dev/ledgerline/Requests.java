@@ -33,15 +33,17 @@ final class Requests {
   private final Dispatcher dispatcher;
   private final long deadline;
   private final Executor executor;
+  private final String traceparent;
   private final AtomicBoolean isCancelled = new AtomicBoolean();
 
   /** That of the latest request. It is empty for a read. */
   private volatile ByteString lastId = ByteString.EMPTY;
 
-  Requests(Dispatcher dispatcher, Duration timeout, Executor executor) {
+  Requests(Dispatcher dispatcher, Duration timeout, Executor executor, String traceparent) {
     this.dispatcher = dispatcher;
     this.deadline = System.nanoTime() + timeout.toNanos();
     this.executor = executor;
+    this.traceparent = traceparent;
   }
 
   CompletableFuture<Committed> commitWithRetries(CommitRequest content) {
@@ -75,7 +77,7 @@ final class Requests {
     }
     ByteString id = savedId.map(Ids::bytes).orElseGet(dispatcher::newId);
     return send(
-        Call.newBuilder().setCommit(content.toBuilder().setId(id)),
+        Call.newBuilder().setCommit(content.toBuilder().setId(id).setTraceparent(traceparent)),
         id,
         pauseNanos,
         ending -> {
