@@ -4,7 +4,7 @@
 buyers were served in 30 s, because all chose the same seats.
 
 **The design.** The shard suggests a run, and the decision leader *binds* the transaction to it with plain conditional puts. So replays, splits, the feed and
-archives never see a claim, and a wrong suggestion costs only time. [The API](../docs/api.md#best-available-seats) has the contract, and `testing/models/claims.py` the model: 137,888 states, with twelve weakened rules that fail.
+archives never see a claim, and a wrong suggestion costs only time. [The API](../docs/api.md#best-available-seats) has the contract, and `testing/models/claims.py` the model: 188,926 states, with fourteen weakened rules that fail.
 
 ## Choices
 

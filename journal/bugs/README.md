@@ -42,6 +42,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: wrong answers**
 
+- [claim-misses-a-refund](claim-misses-a-refund.md): A claim passed over seats that were just refunded
 - [notary-skips-an-entry](notary-skips-an-entry.md): A notary could overlook the last commit in its log
 - [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
 - [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back

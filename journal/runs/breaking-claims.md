@@ -3,7 +3,7 @@
 A tester who wrote none of `kv.claim` read the map of seats (`908be1df`, `3c56394a`, `ae0438e2`, `35e45191`), the binding and the decision leader's part, and then ran
 a release build of `62fbd677`. The clusters had two or three decision groups and one or two shards of seats, on four cores of a busy machine, at about 500 requests a second.
 
-One rule broke, and is not fixed. Nothing was sold twice or lost.
+One rule broke, and was fixed later. Nothing was sold twice or lost.
 
 ## A lone buyer can miss seats that were just refunded
 
@@ -31,7 +31,7 @@ The gap should be wider where the refund's decision leader is in another region.
 
 The seats that are given are still free, adjacent and of the class. If there is no other run the pick waits, so `none_left` stays true.
 [The reference](../../docs/api.md#best-available-seats) excepts seats that an "unfinished" transaction is changing, but a caller takes an acknowledged one for finished.
-Either it should say that seats freed a moment ago may be passed over, or a pick should wait for an earlier intent that would free a better run. It is [an open bug](../bugs/claim-misses-a-refund.md).
+Either it should say that seats freed a moment ago may be passed over, or a pick should wait for an earlier intent that would free a better run. [It now waits](../bugs/claim-misses-a-refund.md).
 
 ## What held
 

@@ -42,7 +42,7 @@ class Txn(NamedTuple):
     first: Keys = ()
     # The truth has had no run at some instant of the request.
     was_full: bool = False
-    # No rival has been about since it began.
+    # No rival has been about since it began. One whose commit was acknowledged before that is none.
     is_alone: bool = False
 
 
@@ -104,6 +104,8 @@ WEAKENED = {
     "keeps an aborted attempt's mark": "waits for ever",
     "makes no marks": "claims collide",
     "picks the last run": "lone claim misses the best",
+    "passes over undecided releases": "lone claim misses the best",
+    "believes a fenced leader's pick": "lone claim misses the best",
 }
 
 
@@ -135,7 +137,8 @@ def pick(shard: Shard, count: int, rule: str) -> Keys | str:
     locked = {seat for it in shard.intents for seat in it.keys}
     freeing = {seat for it in shard.intents if it.value == FREE for seat in it.keys}
     marked = {seat for it in shard.marks for seat in it.keys}
-    if found := runs(committed - locked - marked, count):
+    hoped = set() if rule == "passes over undecided releases" else freeing
+    if found := runs((committed - locked | hoped) - marked, count):
         return found[-1 if rule == "picks the last run" else 0]
     possible = {
         "refuses when nothing is open": [],
@@ -170,7 +173,8 @@ def again(s: State, i: int, kind: Kind) -> State:
 
 def begin(s: State, i: int, kind: Kind) -> State:
     is_claim = kind.name == "claim"
-    is_alone = is_claim and not s.finishes and all(it.phase in ("idle", "done") for it in s.txns)
+    is_quiet = all(it.phase in ("idle", "done") for it in s.txns)
+    is_alone = is_claim and is_quiet and all(it.keys for it in s.finishes)
     s = s._replace(txns=tuple(it._replace(is_alone=False) for it in s.txns))
     return changed(s, i, phase="asking" if is_claim else "bound", is_alone=is_alone)
 
@@ -183,10 +187,18 @@ def ask(s: State, i: int, count: int, rule: str) -> Iterator[State]:
     if found == "none" or (is_believed and s.deposed and pick(s.deposed, count, rule) == "none"):
         require(txn.was_full, "false none_left")
         yield done(s, i)
-    if isinstance(found, tuple):
-        mark = set() if rule == "makes no marks" else {Hold(i, txn.attempt, found)}
-        first = (txn.first or found) if rule == "answers with the first pick" else ()
-        yield changed(on_shard(s, marks=marks | mark), i, phase="bound", keys=found, first=first)
+    if rule == "believes a fenced leader's pick" and s.deposed:
+        stale = pick(s.deposed, count, rule)
+        yield from [changed(s, i, phase="bound", keys=stale)] if isinstance(stale, tuple) else []
+    run = found if isinstance(found, tuple) else ()
+    if run and rule != "makes no marks":
+        marks |= {Hold(i, txn.attempt, run)}
+    if run and not any(set(run) & set(it.keys) for it in s.shard.intents):
+        first = (txn.first or run) if rule == "answers with the first pick" else ()
+        yield changed(on_shard(s, marks=marks), i, phase="bound", keys=run, first=first)
+    elif found != "none" and marks != s.shard.marks:
+        # It keeps rivals away from a run while it waits for the releases in it, and only then.
+        yield on_shard(s, marks=marks)
 
 
 def vote(s: State, i: int, scene: Scene, rule: str) -> Iterator[State]:
@@ -240,7 +252,8 @@ def take_over(s: State, scene: Scene, rule: str) -> State:
         table = written(table, keys, value)
     require(table == s.truth, "replay diverges")
     # Only a deposed leader's refusals matter, since any pick at all is tried.
-    deposed = s.shard if pick(s.shard, 3, rule) == "none" else None
+    is_heard = rule == "believes a fenced leader's pick" or pick(s.shard, 3, rule) == "none"
+    deposed = s.shard if is_heard else None
     after = s._replace(shard=Shard(table), deposed=deposed)
     for i, (txn, kind) in enumerate(zip(s.txns, scene.kinds, strict=True)):
         if txn.phase == "asking" and rule == "builds the map before the replay":

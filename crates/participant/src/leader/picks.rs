@@ -7,9 +7,10 @@ use ledgerline_storage::{Fault, Pins};
 use super::branches::Branch;
 use super::session::AttemptState;
 use super::{Context, Leader, reply};
-use crate::Stop;
+use crate::locks::{LockMode, Obstacle};
 use crate::mvcc::view::View;
 use crate::picking::{Asker, Pick};
+use crate::{Key, Stop};
 
 impl Leader {
     pub(super) fn run_pick(
@@ -35,7 +36,8 @@ impl Leader {
         };
         let claim = body.claim().expect("it is a pick");
         let refusal = |reason| Reply::Refused { reason, op: Some(0) };
-        match pins.lend(|| self.keys.picking.pick(claim, asker, intents_from, &view)) {
+        let (picking, locks) = (&mut self.keys.picking, &self.keys.locks);
+        match pins.lend(|| picking.pick(claim, asker, intents_from, locks, &view)) {
             Ok(Pick::Run(run)) => {
                 // The attempt stays open, for the branch that is bound to these.
                 self.stop_waiting(&mut branch, cx.now);
@@ -43,6 +45,10 @@ impl Leader {
             }
             Ok(Pick::NoneLeft) => self.answer(branch, refusal(Reason::NoneLeft), cx),
             Ok(Pick::InLine) => self.wait_for_seats(branch, cx),
+            Ok(Pick::Behind(seat)) => {
+                let key = Key::new(&claim.partition, &seat);
+                self.wait_for_key(branch, Obstacle { key, mode: LockMode::Exclusive }, cx);
+            }
             Err(Stop::TooLarge) => self.answer(branch, refusal(Reason::TooLarge), cx),
             Err(Stop::Missed(miss)) => self.wait_for_disk(branch, miss, cx),
             Err(Stop::Paused) => {
@@ -57,7 +63,7 @@ impl Leader {
         Ok(())
     }
 
-    /// If it is a pick, it gives up its place in a line, and any build that it has begun.
+    /// If it is a pick, it gives up its place in a line, any run that it waits for, and any build that it has begun.
     pub(super) fn leave_picking(&mut self, branch: &Branch) {
         if let Some(claim) = branch.body.claim() {
             self.keys.picking.forget(claim, branch.ticket);

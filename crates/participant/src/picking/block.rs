@@ -1,6 +1,6 @@
 //! One partition's maps, and the picks that wait for them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_model::Text;
 use ledgerline_model::claim::{Claim, Run};
@@ -46,6 +46,8 @@ struct Class {
     has_served: bool,
     /// By count, and then in order of arrival.
     waiting: BTreeSet<(u32, Ticket)>,
+    /// The runs that picks wait to see freed. They are marked, so no other pick waits for the same.
+    reserved: BTreeMap<Ticket, Run>,
 }
 
 enum State {
@@ -58,11 +60,13 @@ enum State {
 }
 
 impl Block {
-    /// `build` does a slice, and is given a new [`Build`] by `begin`.
+    /// `is_later` says whether a seat's undecided write arrived after the pick. `build` does a slice, and is given a
+    /// new [`Build`] by `begin`.
     pub fn pick(
         &mut self,
         claim: &Claim,
         ticket: Ticket,
+        is_later: &dyn Fn(&str) -> bool,
         begin: impl Fn() -> Build,
         build: impl FnOnce(&mut Build, &mut SeatMap) -> Result<(), Stop>,
     ) -> Result<Pick, Stop> {
@@ -73,7 +77,8 @@ impl Block {
         self.classes.pop_if(|it| it.from == claim.from && is_stale(&it.state));
         let class = self.classes.last_mut().filter(|it| it.from == claim.from);
         let is_new = class.is_none();
-        if let Some(pick) = class.and_then(|it| it.pick(claim.count, ticket)) {
+        if let Some(pick) = class.and_then(|it| it.pick(claim.count, ticket, is_later)) {
+            self.builder.take_if(|it| *it == ticket);
             return pick;
         }
         let first = self.builder.or(self.unmapped.first().copied().filter(|&it| it < ticket));
@@ -89,7 +94,7 @@ impl Block {
             Err(stop) => return Err(stop),
         }
         let class = self.classes.last_mut().expect("it is the claim's");
-        let pick = class.pick(claim.count, ticket).ok_or(Stop::Paused)?;
+        let pick = class.pick(claim.count, ticket, is_later).ok_or(Stop::Paused)?;
         self.builder = None;
         pick
     }
@@ -138,6 +143,7 @@ impl Block {
         self.unmapped.remove(&ticket);
         if let Some(class) = self.class_of(&claim.from) {
             class.waiting.remove(&(claim.count, ticket));
+            class.end_reservation(ticket);
         }
     }
 
@@ -191,15 +197,26 @@ impl Block {
 
 impl Class {
     fn new(from: Text, build: Build, ticket: Ticket) -> Self {
-        let ((map, waiting), state) = (Default::default(), State::Building(build.into()));
-        Self { from, map, state, begun_by: ticket, built_by: ticket, has_served: false, waiting }
+        let (map, waiting, reserved, has_served) = Default::default();
+        let state = State::Building(build.into());
+        Self { from, map, state, begun_by: ticket, built_by: ticket, has_served, waiting, reserved }
     }
 
     /// `None` if more of the map must be built first.
-    fn pick(&mut self, count: u32, ticket: Ticket) -> Option<Result<Pick, Stop>> {
-        let prospect = self.map.prospect(count);
+    fn pick(
+        &mut self,
+        count: u32,
+        ticket: Ticket,
+        is_later: &dyn Fn(&str) -> bool,
+    ) -> Option<Result<Pick, Stop>> {
+        if let Some(run) = self.end_reservation(ticket).filter(|it| self.map.is_free(it)) {
+            return Some(Ok(self.take(run, ticket)));
+        }
+        // Nobody can have been told of those writes before the pick came, and a stream of them that abort would starve it.
+        let mut prospect = self.map.prospect_passing(count, is_later);
         match (&self.state, &prospect) {
             (State::TooLarge { .. }, _) => return Some(Err(Stop::TooLarge)),
+            (State::Built, Prospect::Undecided) => prospect = self.map.prospect(count),
             (State::Built, _) => {}
             (State::Building(build), Prospect::Open(it)) if build.has_settled(it, &self.map) => {}
             (State::Building(_), _) => return None,
@@ -208,10 +225,7 @@ impl Class {
         Some(Ok(match prospect {
             Prospect::NoneLeft => Pick::NoneLeft,
             Prospect::Open(first) if is_first => {
-                let run = Run::new(&first, count).expect("the map has those seats");
-                self.map.mark(&run);
-                self.has_served = true;
-                Pick::Run(run)
+                self.take(Run::new(&first, count).expect("the map has those seats"), ticket)
             }
             Prospect::Open(_) | Prospect::Undecided => {
                 probe!("a pick waits for its rivals");
@@ -219,6 +233,19 @@ impl Class {
                 Pick::InLine
             }
         }))
+    }
+
+    fn take(&mut self, run: Run, ticket: Ticket) -> Pick {
+        self.map.mark(&run);
+        self.has_served = true;
+        let Some(seat) = self.map.being_freed(&run).next() else { return Pick::Run(run) };
+        probe!("a pick waits for seats that are being freed");
+        self.reserved.insert(ticket, run);
+        Pick::Behind(seat)
+    }
+
+    fn end_reservation(&mut self, ticket: Ticket) -> Option<Run> {
+        self.reserved.remove(&ticket).inspect(|run| self.map.set_marked(run, false))
     }
 
     /// The oldest among the first of each count whose answer is known.

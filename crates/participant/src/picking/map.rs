@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::iter;
+use std::ops::Range;
 
 use ledgerline_model::Text;
 use ledgerline_model::claim::{Run, Seat};
@@ -14,6 +15,8 @@ use super::runs::{FirstKeys, Move, Runs};
 const WORD_WORK: Work = 300;
 /// About what a word takes in a tree that is half full.
 const WORD_BYTES: usize = 96;
+/// A pick passes over so many runs that are being freed, at most. It is never wrong to wait for the next.
+const MOST_PASSED: usize = 32;
 const WORD_SEATS: Place = Seats::BITS as Place;
 
 /// A bit for each seat of a *word*, which is those whose places differ only in the last six bits.
@@ -24,13 +27,15 @@ pub struct SeatMap {
     /// It has found every seat of the table.
     pub is_complete: bool,
     rows: Rows,
-    /// Committed as `from`, with no undecided write and no mark.
+    /// They have no mark, and are `from` if their undecided writes commit.
     open: Runs,
     first_keys: FirstKeys,
     /// Committed as `from`, or else an undecided write would make it so.
     possible: Runs,
     /// By their first places. Those of which there is nothing to say are left out.
     words: BTreeMap<Place, Standing>,
+    /// How many seats are `freed`. As a rule none is, and a pick need not look.
+    freeing: u32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -56,7 +61,7 @@ pub enum Event {
 /// What a claim can have just now.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Prospect {
-    /// The run that begins with this key.
+    /// The run that begins with this key, once any undecided writes that free its seats have committed.
     Open(Text),
     /// That depends on how other attempts end.
     Undecided,
@@ -66,7 +71,7 @@ pub enum Prospect {
 
 impl Standing {
     fn open(self) -> Seats {
-        self.free & !self.written & !self.marked
+        (self.free & !self.written | self.freed) & !self.marked
     }
 
     fn possible(self) -> Seats {
@@ -91,6 +96,36 @@ impl SeatMap {
             None if self.possible.has(count) => Prospect::Undecided,
             None => Prospect::NoneLeft,
         }
+    }
+
+    /// The same without the seats that are being freed, if `may_pass` allows that for their keys.
+    pub fn prospect_passing(&mut self, count: u32, may_pass: &dyn Fn(&str) -> bool) -> Prospect {
+        let (mut prospect, mut passed) = (self.prospect(count), Vec::new());
+        while let Prospect::Open(first) = &prospect
+            && self.freeing > 0
+            && passed.len() < MOST_PASSED
+            && let Some(run) = Run::new(first, count)
+            && let Some(key) = self.being_freed(&run).filter(|it| may_pass(it)).last()
+        {
+            let seat = Run::new(&key, 1).expect("it is a seat");
+            self.mark(&seat);
+            passed.push(seat);
+            prospect = self.prospect(count);
+        }
+        passed.iter().for_each(|it| self.set_marked(it, false));
+        prospect
+    }
+
+    /// The keys of the run that an undecided write would make `from`.
+    pub fn being_freed(&mut self, run: &Run) -> impl Iterator<Item = Text> {
+        let places = if self.freeing > 0 { self.places_of(run) } else { 0..0 };
+        places.filter(|&it| self.has(it, |word| word.freed)).map(|it| self.rows.key_at(it))
+    }
+
+    /// Whether all of it is committed as `from`, with no undecided write.
+    pub fn is_free(&mut self, run: &Run) -> bool {
+        let mut places = self.places_of(run);
+        !places.is_empty() && places.all(|it| self.has(it, |word| word.free & !word.written))
     }
 
     /// See [`Rows::is_any_around`].
@@ -123,6 +158,16 @@ impl SeatMap {
         size_of::<Self>() + self.rows.bytes() + sets + WORD_BYTES * self.words.len()
     }
 
+    /// Empty if its row has no number.
+    fn places_of(&mut self, run: &Run) -> Range<Place> {
+        self.rows.find(run.first()).map_or(0..0, |first| first..first + Place::from(run.count()))
+    }
+
+    fn has(&self, place: Place, seats: fn(&Standing) -> Seats) -> bool {
+        let word = self.words.get(&(place - place % WORD_SEATS));
+        word.is_some_and(|it| seats(it) >> (place % WORD_SEATS) & 1 == 1)
+    }
+
     fn change(&mut self, mut place: Place, count: u64, change: impl Fn(&mut Standing, Seats)) {
         let end = place + Place::from(count);
         while place < end {
@@ -142,6 +187,7 @@ impl SeatMap {
             if new == Standing::default() {
                 entry.remove();
             }
+            self.freeing = self.freeing + new.freed.count_ones() - old.freed.count_ones();
             let index = |it| self.first_keys.note(it, &self.rows);
             follow(&mut self.open, word, [old.open(), new.open()], index);
             follow(&mut self.possible, word, [old.possible(), new.possible()], drop);

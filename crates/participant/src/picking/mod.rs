@@ -3,6 +3,9 @@
 //! It keeps a `map` for each partition and `from` that is asked for, so most picks read no rows. They build the
 //! map as far as they need it, and every vote and finish from then on keeps it exact. A pick takes the best open run, and `marks` it.
 //!
+//! A caller can hear of a commit before this shard does. So seats that an intent would free count as open, and the pick
+//! that takes them waits for that intent. It alone waits: the next pick takes the next best.
+//!
 //! A suggestion may be wrong without harm, since the bound puts have conditions. `none_left` may not. So it is said only
 //! if no run could be there however the undecided intents end. Between the two, a pick waits.
 
@@ -26,7 +29,7 @@ use self::build::Build;
 use self::map::{Event, SeatMap};
 use self::marks::{Mark, Marks};
 use crate::branch::effect::{Intent, Kind};
-use crate::locks::{LockMode, Obstacle, Ticket};
+use crate::locks::{Changer, LockMode, Locks, Obstacle, Ticket};
 use crate::mvcc::view::View;
 use crate::{Key, Setup, Stop};
 
@@ -79,6 +82,8 @@ pub enum Pick {
     NoneLeft,
     /// It waits until [`Picking::next_to_retry`] gives its ticket.
     InLine,
+    /// It is to be asked again once the intent that writes this seat has ended.
+    Behind(Text),
 }
 
 impl Picking {
@@ -89,6 +94,7 @@ impl Picking {
         claim: &Claim,
         Asker { attempt, txn, ticket, now }: Asker,
         intents_from: impl FnOnce(AttemptId) -> I,
+        locks: &Locks,
         view: &View,
     ) -> Result<Pick, Stop> {
         work::charge(PICK_WORK);
@@ -115,7 +121,11 @@ impl Picking {
         let build = |build: &mut Build, map: &mut SeatMap| {
             build.resume((partition, from), map, intents_from, view)
         };
-        let pick = self.with_block(partition, |block| block.pick(claim, ticket, begin, build));
+        let is_later = |seat: &str| {
+            let changer = locks.changer(&Key::new(partition, seat));
+            matches!(changer, Some(Changer::Writer(it)) if it.ticket > ticket)
+        };
+        let pick = self.with_block(partition, |it| it.pick(claim, ticket, &is_later, begin, build));
         let pick = pick.expect("it is in use");
         if let Ok(Pick::Run(run)) = &pick {
             let (partition, from, run) = (partition.clone(), from.clone(), run.clone());

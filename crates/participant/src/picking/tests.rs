@@ -17,7 +17,7 @@ fn claim(count: u32, from: &str) -> Claim {
 }
 
 fn pick(block: &mut Block, claim: &Claim, ticket: Ticket, slice: Result<(), Stop>) -> Option<Pick> {
-    block.pick(claim, ticket, || Build::new("block", usize::MAX), |_, _| slice).ok()
+    block.pick(claim, ticket, &|_| false, || Build::new("block", usize::MAX), |_, _| slice).ok()
 }
 
 fn run(first: &str, count: u32) -> Option<Pick> {
@@ -35,9 +35,8 @@ fn a_map_has_the_writes_that_came_during_its_build() {
     assert_eq!(pick(&mut block, &two, 1, Err(Stop::Paused)), None);
     note(&mut block, "1", Event::Committed);
     note(&mut block, "2", Event::Voted);
-    assert_eq!(pick(&mut block, &two, 1, Ok(())), Some(Pick::InLine));
+    assert_eq!(pick(&mut block, &two, 1, Ok(())), Some(Pick::Behind("2".into())));
     note(&mut block, "2", Event::Committed);
-    assert_eq!(block.pop_ready(), Some(1));
     assert_eq!(pick(&mut block, &two, 1, Ok(())), run("1", 2));
 }
 
@@ -61,9 +60,10 @@ fn the_oldest_pick_takes_over_a_build_whose_builder_has_gone() {
 fn a_change_retries_only_the_first_of_a_count_and_no_newcomer_passes_it() {
     let (mut block, one) = (Block::default(), claim(1, "free"));
     assert_eq!(pick(&mut block, &one, 1, Ok(())), Some(Pick::NoneLeft));
-    note(&mut block, "7", Event::Voted);
-    (2..5).for_each(|it| assert_eq!(pick(&mut block, &one, it, Ok(())), Some(Pick::InLine)));
     note(&mut block, "7", Event::Committed);
+    note(&mut block, "7", |_| Event::Voted(false));
+    (2..5).for_each(|it| assert_eq!(pick(&mut block, &one, it, Ok(())), Some(Pick::InLine)));
+    note(&mut block, "7", |_| Event::Aborted);
     assert_eq!(pick(&mut block, &one, 5, Ok(())), Some(Pick::InLine));
     assert_eq!(block.pop_ready(), Some(2));
     assert_eq!(pick(&mut block, &one, 2, Ok(())), run("7", 1));
@@ -112,12 +112,15 @@ proptest! {
                 _ => marks.pop().iter().for_each(|run| map.set_marked(run, false)),
             }
             let is_marked = |key: &str| marks.iter().flat_map(Run::keys).any(|it| *it == *key);
-            let open = free.iter().filter(|it| !writes.contains_key(*it) && !is_marked(it));
-            let freed = writes.iter().filter(|it| *it.1).map(|it| it.0);
-            let (open, possible) = (open.cloned().collect(), free.iter().chain(freed).cloned().collect());
-            let first = best(&open, count).map(Text::from);
-            let otherwise = best(&possible, count).map_or(Prospect::NoneLeft, |_| Prospect::Undecided);
-            prop_assert_eq!(map.prospect(count), first.map_or(otherwise, Prospect::Open));
+            let freed = || writes.iter().filter(|it| *it.1).map(|it| it.0);
+            let possible = free.iter().chain(freed()).cloned().collect();
+            // So few that the pick passes them all.
+            for may_pass in [|_: &str| false, |key: &str| key.ends_with(['1', '4', '7', '8'])] {
+                let open = free.iter().filter(|it| !writes.contains_key(*it)).chain(freed().filter(|it| !may_pass(it)));
+                let first = best(&open.filter(|it| !is_marked(it)).cloned().collect(), count).map(Text::from);
+                let otherwise = best(&possible, count).map_or(Prospect::NoneLeft, |_| Prospect::Undecided);
+                prop_assert_eq!(map.prospect_passing(count, &may_pass), first.map_or(otherwise, Prospect::Open));
+            }
         }
         marks.iter().for_each(|run| map.set_marked(run, false));
         keys.iter().for_each(|key| map.note(&seat(key), 1, Event::Committed(false)));

@@ -148,6 +148,116 @@ fn a_claim_waits_for_a_sale_that_will_abort_and_a_refund_that_has_committed() ->
     Ok(())
 }
 
+/// Seats are freed by a refund, by new rows, and by a write that leaves them as they were.
+#[test]
+fn a_claim_gets_the_seats_of_a_commit_that_the_shard_has_not_heard_of() -> Result<()> {
+    for (has_a_map, was) in [false, true]
+        .into_iter()
+        .flat_map(|it| [Some("bob"), None, Some("free")].map(|was| (it, was)))
+    {
+        let mut script = Script::with_two_decision_groups().with_seats("2 5 6 7 8")?;
+        script.commit(C0, vec![ops::put("block", was.map_or("x", |_| "1"), was.unwrap_or(""))])?;
+        if has_a_map {
+            script.expect_claim(5, Err(Reason::NoneLeft))?;
+        }
+        script.hold(|(from, _), it| it.carries_a_finish() && from == C2 || it.is_page());
+        let refund = script.led_by(C2, vec![free("1")]);
+        script.decide(C2, refund)?;
+        let first = script.ask_in(C0, vec![claim(2)], 30);
+        let second = script.ask_in(C0, vec![claim(2)], 30);
+        script.expect_told(second, got("5 6"))?;
+        script.release();
+        script.run_for(ms(50));
+        script.expect_told(first, got("1 2"))?;
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn and_those_of_a_hold_that_has_lapsed() -> Result<()> {
+    let mut script = Script::new().with_seats("1 2 3 4")?;
+    let hold = ops::claim(Claim { release_in: Some(1), ..claim_of(2) });
+    script.commit(C0, vec![hold, ops::set_timer("ann", "cart", 1_000, Vec::new(), "lapsed")])?;
+    script.hold(|(_, to), it| it.carries_a_finish() && to == SEATS[0] || it.is_page());
+    script.run_for(ms(2_000));
+    let call = script.ask_in(C2, vec![claim(2)], 30);
+    script.release();
+    script.run_for(ms(500));
+    script.expect_told(call, got("1 2"))?;
+    probes::demand("a pick waits for seats that are being freed")?;
+    ensure!(script.restarts()? == 0, "it has not waited with empty hands");
+    script.finish()
+}
+
+/// The claim that has given up must leave the seats to the next.
+#[test]
+fn and_those_of_a_refund_that_a_new_shard_leader_has_found_parked() -> Result<()> {
+    let mut script = Script::with_two_decision_groups().with_seats("1 3 4 6 7")?;
+    script.hold(|_, message| message.carries_a_finish());
+    let refund = script.led_by(C2, vec![free("2")]);
+    script.decide(C2, refund)?;
+    script.close_the_group();
+    script.lose_held();
+    script.change_the_leader_of_seats()?;
+    for _ in 0..2 {
+        let call = script.ask_in(C0, vec![claim(2)], 5_000);
+        script.expect_told(call, Err(Reason::Busy))?;
+    }
+    script.revive_the_group()?;
+    let call = script.ask_in(C0, vec![claim(2)], 5_000);
+    script.expect_told(call, got("1 2"))?;
+    script.finish()
+}
+
+#[test]
+fn a_claim_whose_refund_aborts_waits_for_none_that_came_after_it() -> Result<()> {
+    let mut script = Script::with_two_decision_groups().with_seats("5 6")?;
+    script.hold(|(_, to), it| it.is_prepare() && to == PAYMENTS[0]);
+    script.ask_in(C2, vec![free("1"), bad_payment()], 15);
+    let payment = std::mem::take(&mut script.cluster.held);
+    let call = script.ask_in(C0, vec![claim(1)], 15);
+    ensure!(script.response(call).is_none(), "it was told {:?}", script.response(call));
+    script.ask_in(C0, vec![free("2"), ops::open("bob", false)], 15);
+    payment.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+    script.run_for(ms(30));
+    script.expect_told(call, got("5"))?;
+    script.release();
+    script.run_for(ms(100));
+    script.expect_claim(1, got("2"))?;
+    script.finish()
+}
+
+/// The payment goes first, so the seats' branch is sent only when their shard has another leader.
+#[test]
+fn a_deposed_leaders_pick_is_not_kept_for_its_successor() -> Result<()> {
+    let mut script = Script::with_two_decision_groups().with_seats("3 4")?;
+    for _ in 0..6 {
+        script.ask_in(C0, vec![claim(2), ops::transfer("ann", "gala", 1, None)], 100);
+        script.run_for(ms(20));
+    }
+    script.commit(C2, vec![ops::open("ann", true), ops::open("gala", false)])?;
+    script.cut(&[C0], &SEATS[1..]);
+    script.cut(&SEATS[..1], &SEATS[1..]);
+    script.cluster.pause(SEATS[0]);
+    let shard = script.group_of(SEATS[0]);
+    script.await_leader(shard)?;
+    let refund = script.led_by(C2, vec![free("1"), free("2")]);
+    script.decide(C2, refund)?;
+    script.cluster.resume_unaware(SEATS[0], ms(60_000));
+    script.hold(|(_, to), it| it.is_prepare() && to == PAYMENTS[0]);
+    let call = script.ask_in(C0, vec![claim(2), ops::transfer("ann", "gala", 1, None)], 20);
+    script.cluster.crash(SEATS[0]);
+    script.cluster.network.heal();
+    let finds_the_successor = script.ask_in(C0, vec![ops::put("x", "y", "")], 2_000);
+    script.expect_told(finds_the_successor, got(""))?;
+    script.release();
+    script.run_for(ms(1_000));
+    script.expect_told(call, got("1 2"))?;
+    script.cluster.start(SEATS[0]);
+    script.finish()
+}
+
 #[test]
 fn a_parked_refund_makes_a_claim_busy_under_every_leader() -> Result<()> {
     let mut script = Script::with_two_decision_groups().with_seats("1")?;

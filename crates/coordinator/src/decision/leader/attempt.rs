@@ -318,7 +318,8 @@ impl Attempt {
         let branches = self.targets.iter().zip(&self.progress);
         let sent = branches.filter_map(|(branch, it)| Some((branch.shard, it.term()?)));
         // Of a branch that was refused, only the pledge is left.
-        let mut leaders = sent.chain(self.pledges.iter().map(|it| (it.shard, it.term)));
+        let leaders = sent.chain(self.pledges.iter().map(|it| (it.shard, it.term)));
+        let mut leaders = leaders.chain(self.claiming.as_ref().and_then(|it| it.picker));
         leaders.find(|&(shard, term)| term < term_of(shard)).map(|it| it.0)
     }
 

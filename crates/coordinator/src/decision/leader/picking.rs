@@ -7,10 +7,10 @@
 use std::sync::Arc;
 
 use ledgerline_model::claim::Run;
-use ledgerline_model::{GroupId, Reason, Topology};
+use ledgerline_model::{GroupId, Reason, Term, Topology};
 use ledgerline_protocol::{AttemptId, Branch, CommitPlan, Reply, probe, work};
 
-use super::{Context, DecisionLeader};
+use super::{Context, DecisionLeader, attempt::Awaited};
 use crate::shared::budget::cost;
 
 pub struct Claiming {
@@ -20,6 +20,8 @@ pub struct Claiming {
     at: usize,
     /// What this attempt is bound to.
     run: Option<Run>,
+    /// The shard and the term of the leader that suggested it. One that was deposed may have missed better seats.
+    pub picker: Option<(GroupId, Term)>,
 }
 
 /// What the decision leader makes of a shard's word on a claim's branch.
@@ -34,7 +36,7 @@ impl Claiming {
     /// `None` unless the plan has a claim that is not bound.
     pub fn of(plan: &CommitPlan) -> Option<Box<Self>> {
         let at = plan.unbound_branch()?;
-        Some(Box::new(Self { unbound: plan.branches.clone(), at, run: None }))
+        Some(Box::new(Self { unbound: plan.branches.clone(), at, run: None, picker: None }))
     }
 
     pub fn unbind(self, plan: &mut CommitPlan) {
@@ -91,14 +93,16 @@ impl DecisionLeader {
         work::charge(cost::VISIT);
         let floor = self.attempts.floor();
         let Some(attempt) = self.attempts.get_mut(id.sequence) else { return };
-        let (Some(awaited), Some(claiming)) = (attempt.awaited_from(shard), &mut attempt.claiming)
+        let (Some(Awaited { at, term }), Some(claiming)) =
+            (attempt.awaited_from(shard), &mut attempt.claiming)
         else {
             return;
         };
-        if claiming.bind(awaited.at, first, &mut attempt.plan, &cx.shared.topology) {
+        if claiming.bind(at, first, &mut attempt.plan, &cx.shared.topology) {
             probe!("a claim is bound");
             work::charge(cost::BINDING);
-            attempt.note_bound(awaited.at);
+            claiming.picker = Some((shard, term));
+            attempt.note_bound(at);
             attempt.send_prepares((id, floor), false, &mut self.load, cx);
             self.parcel(id.sequence, cx);
         }
