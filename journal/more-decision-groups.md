@@ -29,7 +29,7 @@ Layouts reach nodes late, and can be lost. So nothing rests on a node's having t
 | A shard's takeover, or a refounding | Each answer to a fence names the last group, and a node that lacks it drops the answer. A fence that was answered sooner is passed to the new groups before they decide anything. |
 | The change feed | Each page names the last group too. |
 | An archiver | An old group's log names it before any mark passes a new group's first commit. The new logs are read from their beginnings, so the chain and the base go on. |
-| A reader that is away | The new groups take over the old ones' holds. |
+| A reader that is away | The new groups take over the old ones' holds, and keep their whole logs until then. At first they kept only a young log, which two of 200 fresh seeds outgrew. |
 | A group on old disks | The shards' answers to its roll call name the layout. It waits for that, and logs the proposal again. |
 | A catalog on old disks | An old group's answer waits for that group's layout, and it then asks the new ones too. |
 
@@ -59,4 +59,3 @@ The longest wait was 443 ms in the ten seconds of the change, and 203 to 431 ms 
 - A growth cannot be cancelled. If a member dies while the groups form, splits and new stores wait until it is back or replaced.
 - Groups cannot be removed, and a new one has the size of the old ones.
 - A running Rust client of c05bddb9 takes up no layout with more groups. It still gets every answer, but most of its commits take one more hop until it is restarted, and it learns of no later coordinators.
-- A new group keeps its log for readers only while that is young, until it has their holds. If it fills that much first, an archive begins a new chain and a cursor expires.

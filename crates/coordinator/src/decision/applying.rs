@@ -24,7 +24,7 @@ impl DecisionReplica {
                 Event::Lead(term) => self.lead(term, shared),
                 Event::Yield => self.stop_leading(shared),
                 Event::CheckpointDue => self.begin_checkpoint(),
-                Event::Restore(state) => self.restore_checkpoint(&state),
+                Event::Restore(state) => self.restore_checkpoint(&state, &shared.topology),
             }
             self.settle();
         }

@@ -1,5 +1,6 @@
 //! Saves the state beside each checkpoint of the table, and takes it back after a restart or a copy.
 
+use ledgerline_model::{Timestamp, Topology};
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{Allowance, Work};
 
@@ -7,12 +8,12 @@ use super::DecisionReplica;
 use crate::decision::outcomes::State;
 
 impl DecisionReplica {
-    pub(super) fn restore_checkpoint(&mut self, state: &[u8]) {
+    pub(super) fn restore_checkpoint(&mut self, state: &[u8], topology: &Topology) {
         self.state = State::decode(state).expect("checksummed");
         self.replica.lender.trail.annotate(self.state.newest, Vec::new());
         self.replica.lender.last_added = self.state.last_added();
         // Or a stretch that ends in this very turn would pass for as old as the cluster.
-        self.pass_on_holds();
+        self.pass_on_holds(topology);
         self.state.feeds.rebuild_indexes();
         if self.state.feeds.oldest_parcel().is_some() {
             self.replica.lender.withhold_checkpoints();
@@ -20,9 +21,13 @@ impl DecisionReplica {
         (self.outline, self.last_tick) = (None, None);
     }
 
-    pub(super) fn pass_on_holds(&mut self) {
+    /// An added group gets the readers' holds with its first proposal, and must have kept its log for them until then.
+    pub(super) fn pass_on_holds(&mut self, topology: &Topology) {
+        let (group, growths) = (self.replica.group(), &topology.layout().growths);
+        let lacks_its_dowry = self.state.ratified.layout == Timestamp::default()
+            && growths.iter().any(|it| it.groups.contains(&group));
         let trail = &mut self.replica.lender.trail;
-        let is_young = self.state.has_only_whole_entries() && trail.is_young();
+        let is_young = self.state.has_only_whole_entries() && (lacks_its_dowry || trail.is_young());
         trail.keep(self.state.holds.wanted(is_young));
     }
 

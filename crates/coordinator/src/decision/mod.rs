@@ -142,7 +142,7 @@ impl DecisionReplica {
             decision_leader.note_told(&mut cx);
         }
         self.release_parcels(shared);
-        self.pass_on_holds();
+        self.pass_on_holds(&shared.topology);
         self.pass_on_breaks();
         self.complete_checkpoint(shared.tuning.turn_work);
         self.observe(Evidence::TurnEnds, shared);

@@ -412,6 +412,30 @@ fn a_consumer_and_an_archiver_that_are_away_during_a_growth_keep_their_places() 
     Ok(())
 }
 
+/// The new groups log only ticks meanwhile, but more than any group keeps unasked.
+#[test]
+fn a_consumer_that_is_away_during_a_slow_growth_keeps_its_place() -> Result<()> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { checkpoint_log_bytes: 256, catch_up_bytes: 64, ..setup.tuning };
+    let mut script = Script::with(Setup { tuning, ..setup });
+    let (consumer, world) = (Consumer::default(), script.tasks().world.clone());
+    script.tasks().spawn(consumer.clone().follow(world.clone()));
+    script.sell_tickets(5)?;
+    script.run_for(ms(2_000));
+    script.tasks().kill_all();
+    let sieve = |_, it: &Message| matches!(about_growth(it), Some(AboutGrowth::Ratify { .. }));
+    script.cluster.hold = Some(Box::new(sieve));
+    script.begin_to_grow(2)?;
+    script.run_for(ms(60_000));
+    script.lose_held();
+    script.end_the_growth()?;
+    script.sell_tickets(20)?;
+    script.tasks().spawn(consumer.clone().follow(world));
+    consumer.check(&mut script)?;
+    ensure!(consumer.expiries() == 0, "the consumer has lost its place");
+    Ok(())
+}
+
 /// Half of their calls go to a coordinator that has yet to hear that the group has joined.
 #[test]
 fn readers_that_lack_the_layout_miss_no_commit_of_a_new_group() -> Result<()> {
