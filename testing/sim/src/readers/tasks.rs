@@ -12,7 +12,9 @@ use ledgerline_archive::Source;
 use ledgerline_follow::Replicas;
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::Layout};
 use ledgerline_protocol::lending::{Borrow, Follow, Hold, Lent};
-use ledgerline_protocol::{Admin, DateQuestion, ReadPlan, Request, RequestId, Response};
+use ledgerline_protocol::{
+    Admin, DateQuestion, ReadPlan, Request, RequestId, Response, Unavailable,
+};
 
 use crate::cluster::{Cluster, Reply};
 use crate::{Dice, Time, ms, unix_ms};
@@ -40,6 +42,8 @@ struct State {
     only_coordinator: Option<NodeId>,
     /// Each coordinator's. One may be removed while a task is talking to it.
     topologies: BTreeMap<NodeId, Arc<Topology>>,
+    /// How many calls a gateway takes at once.
+    gateway_places: usize,
     requests: u64,
     outbox: Vec<(NodeId, RequestId, Request)>,
     replies: BTreeMap<RequestId, Option<Response>>,
@@ -56,6 +60,7 @@ impl Tasks {
             coordinators,
             only_coordinator: None,
             topologies,
+            gateway_places: usize::MAX,
             requests: 0,
             outbox,
             replies,
@@ -96,7 +101,7 @@ impl Tasks {
         (state.now, state.wake_at) = (cluster.now(), Time::MAX);
         let coordinators = cluster.topology.coordinators().to_vec();
         state.topologies.extend(coordinators.iter().map(|&it| (it, cluster.topology_of(it))));
-        state.coordinators = coordinators;
+        (state.coordinators, state.gateway_places) = (coordinators, cluster.tuning.requests);
         state.wakers.drain(..).for_each(Waker::wake);
         drop(state);
         let mut context = Context::from_waker(Waker::noop());
@@ -208,7 +213,15 @@ impl World {
         }
         let follow =
             |(group, hold)| self.call(node, Request::Follow(Follow { group, through, hold }));
-        let answers = join_all(holds.into_iter().map(follow)).await;
+        let mut answers = join_all(holds.iter().copied().map(follow)).await;
+        // Some seeds give a gateway fewer places than there come to be groups.
+        let has_no_room =
+            |it: &_| matches!(it, Some(Response::Unavailable(Unavailable::Overloaded)));
+        if holds.len() > self.0.borrow().gateway_places {
+            for (answer, hold) in answers.iter_mut().zip(holds).filter(|it| has_no_room(it.0)) {
+                *answer = follow(hold).await;
+            }
+        }
         if must_be_done && !answers.iter().all(|it| matches!(it, Some(Response::Done))) {
             bail!("the holds were answered with {answers:?}");
         }
