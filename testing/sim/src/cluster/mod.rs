@@ -367,7 +367,7 @@ impl Cluster {
             output.take_frames_apart();
         }
         for (to, message) in output.messages.drain(..) {
-            assert_ne!(to, node, "a node sends nothing to itself");
+            assert_ne!(to, node, "a node sends itself {message:?}");
             let message = match self.swallows_pledges {
                 true => self.without_pledges((node, to), message, done_at),
                 false => Some(message),

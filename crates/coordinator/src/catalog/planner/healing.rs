@@ -236,9 +236,13 @@ fn first_copy(view: View, group: &Group) -> Option<FirstCopy> {
     if group.store().is_none() || view.census.leader(group).is_some() || !is_settled {
         return None;
     }
-    (0..group.members.len()).find_map(|survivor| match condition(view, group, survivor)? {
-        Condition::Alone(index) => Some(FirstCopy { survivor, index }),
-        _ => None,
+    // A last report can outlive the wait for its sender.
+    let is_there = |&it: &usize| view.census.absence(group, it) < view.replace_after;
+    (0..group.members.len()).filter(is_there).find_map(|survivor| {
+        match condition(view, group, survivor)? {
+            Condition::Alone(index) => Some(FirstCopy { survivor, index }),
+            _ => None,
+        }
     })
 }
 
