@@ -410,6 +410,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [store-scan-is-never-stale](store-scan-is-never-stale.md): A page of a whole store was never stale
 - [stray-task-commits-part-of-a-body](stray-task-commits-part-of-a-body.md): A body that left a task running committed only some of its writes
 - [stream-stays-with-a-cut-off-coordinator](stream-stays-with-a-cut-off-coordinator.md): A stream stayed with a coordinator that was cut off
+- [survivor-copies-from-itself](survivor-copies-from-itself.md): A shard's last replica was replaced by one that copies from itself
 - [tally-goes-with-its-shard](tally-goes-with-its-shard.md): An outcome rested on a tally in a log that was due to go
 - [timers-go-by-the-wrong-tokens](timers-go-by-the-wrong-tokens.md): A timer was judged by the wrong tokens
 - [tls-probe-blocks-the-first-bootstrap](tls-probe-blocks-the-first-bootstrap.md): A TLS probe blocked the first `bootstrap`
