@@ -60,6 +60,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [An attempt to break claims](breaking-claims.md)
 - [The daily jobs, from the guide alone](daily-jobs-from-the-guide.md)
 - [The peak after resting flushes](the-peak-after-resting-flushes.md)
+- [Figures of earlier builds, up to `62fbd677`](figures-of-earlier-builds.md)
 
 Three of their results have not been explained or cured:
 

@@ -6,7 +6,7 @@ What `fbcdbcc8` to `62fbd677` added, what was measured, and what is left. Each l
 
 | | measured | goal |
 |---|---|---|
-| [The peak on one machine](../../docs/benchmarks.md#the-peak) | Carried. The p99 misses, [for two reasons](../slow-spells-of-the-host.md): the host pauses writes at 440 MB/s where we write 510, and a loser waits for two commits, which is 53 ms even in memory | 50 ms |
+| [The peak on one machine](figures-of-earlier-builds.md#the-peak) | Carried. The p99 misses, [for two reasons](../slow-spells-of-the-host.md): the host pauses writes at 440 MB/s where we write 510, and a loser waits for two commits, which is 53 ms even in memory | 50 ms |
 | [Beside `372662da`](the-peak-after-resting-flushes.md) | p99s of 286, 1,344 and 2,512 ms, against 855, 153 and 147. Whether this work made the peak slower than `74a915fb` is not known: time those two in turns first | Quicker |
 | [Claims on one block](../best-available-beside-postgres.md#on-a-quiet-machine) | 107, 59 and 42 ms | 50 ms |
 | [On 54 machines](../where-the-time-goes.md#with-spread-leaders-and-long-ticks-216e7e44) | 244,000 a second, from 168,000. The coordinators' core threads fill first | 300,000, then 500,000 |

@@ -118,7 +118,7 @@ The three clusters took 150 core-hours.
 
 ## The same build on one machine
 
-At full size, in turns with `f7c2f21`: see [the benchmarks](../../docs/benchmarks.md#the-peak). Its worst seconds had p99s of 66, 445 and 64 ms, against 256, 134 and 204.
+At full size, in turns with `f7c2f21`: see [the figures](figures-of-earlier-builds.md#the-peak). Its worst seconds had p99s of 66, 445 and 64 ms, against 256, 134 and 204.
 In the bad run the orders' syncs had a p99 of 41 ms, and 6 in the others, while the host took no CPU time. So [turns at the disk](../turns-at-the-disk.md) may not have removed every stall.
 
 ## The third questions
