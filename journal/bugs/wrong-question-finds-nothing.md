@@ -42,7 +42,7 @@ The times are medians of seven, from debug builds on a busy machine.
 
 **Cost.** An empty page of entries takes a second read, so an idle queue costs twice as much to poll. So does an odd filter's empty page, once in a request.
 
-**Limits.** A transaction that acts on the empty page still commits. A right program can get a warning, and log one a minute. The Rust client's `transact` drops them.
+**Limits.** A transaction that acts on the empty page still commits. A right program can get a warning, and log one a minute. The Rust client logs nothing: a read's response has them, and so has `Interactive::warnings`.
 A coordinator of an earlier build gives none.
 
 **Tests.** `tests/test_misreads.py`, `sdk/conformance/test_misreads.py`, and those beside `Lookalike`.

@@ -22,6 +22,7 @@ pub struct Interactive {
     doomed: bool,
     /// A read has failed because the snapshot is too old.
     has_expired: bool,
+    warnings: Vec<String>,
 }
 
 impl Client {
@@ -33,6 +34,7 @@ impl Client {
             conditions_first: false,
             doomed: false,
             has_expired: false,
+            warnings: Vec::new(),
         }
     }
 
@@ -155,7 +157,13 @@ impl Interactive {
         let empty = Basis::new(response.snapshot, Vec::new());
         self.basis.get_or_insert(empty).reads.extend(reads);
         self.doomed |= response.stale;
+        self.warnings = response.warnings;
         Ok(response.results)
+    }
+
+    /// Those of the last [`Self::read`]: why a page that is empty may have been asked for wrongly.
+    pub fn warnings(&self) -> &[String] {
+        &self.warnings
     }
 
     /// Adds an operation. Nothing is sent until the commit.

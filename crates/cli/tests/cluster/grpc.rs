@@ -167,6 +167,19 @@ async fn transact_does_not_report_the_refusal_of_what_a_stale_read_asked_for() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_body_sees_the_warnings_about_its_last_read() {
+    let cluster = Cluster::small().await;
+    let reads = cluster.client.transact(async |txn| {
+        txn.read(vec![payments().entries("nobody").into()]).await?;
+        let warnings = txn.warnings().to_vec();
+        txn.read(vec![seats().get("p", "1")]).await?;
+        Ok::<_, Error>((warnings, txn.warnings().len()))
+    });
+    let (warnings, later) = reads.await.unwrap().1;
+    assert!(later == 0 && warnings.concat().starts_with("reads[0].account: "), "{warnings:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn transact_under_a_saved_id_takes_effect_once_and_always_tells_that_ids_outcome() {
     let cluster = Cluster::small().await;
     // It counts a sale, unless seat 1 is taken and it is told to mind that.
