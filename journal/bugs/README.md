@@ -5,7 +5,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 [healthy majorities that did not serve](majorities-that-did-not-serve.md). See also [the rule for old disks](../old-disks.md), [the clients under faults](../clients-under-faults.md), [when the simulator calls an operator](../operators-in-the-simulator.md), and
 [where the documents promised less than was required](weaker-promises.md).
 
-**Open** bugs are listed once, in [the known issues](../../README.md#known-issues). [Those that have no test yet](twelve-without-a-test.md) share a page, as do [fixed faults against outside tools](ordinary-surroundings-again.md). The fixes are also listed [by release](../fixes-by-release.md).
+**Open** bugs are listed once, in [the known issues](../../README.md#known-issues). [The fixed faults against outside tools](ordinary-surroundings-again.md) share a page. The fixes are also listed [by release](../fixes-by-release.md).
 
 **Fixed: lost commits**
 
@@ -48,6 +48,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back
 - [resent-cart-drops-its-changes](resent-cart-drops-its-changes.md): A cart lapsed during a replay, and sending it again dropped its changes
 - [sql-after-a-rollback-commits-alone](sql-after-a-rollback-commits-alone.md): SQL after a body's rollback was committed without its sale
+- [overload-blames-an-absence](overload-blames-an-absence.md): An overloaded cluster said that a part of it was away
 - [wrong-question-finds-nothing](wrong-question-finds-nothing.md): A filter with a path, or a misspelt account, found nothing in silence
 - [securing-changes-a-pin](securing-changes-a-pin.md): After a cluster was secured, renewing a pin gave a new snapshot
 - [python-commits-a-failed-future](python-commits-a-failed-future.md): A body whose work had failed committed the rest

@@ -10,7 +10,7 @@ use ledgerline_protocol::timing::TIMELY;
 use ledgerline_protocol::{ClientWindow, ClientWindows, Moment, RequestId, Response, Unavailable};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes};
 
-use crate::{C2, Script, conflicts::scan};
+use crate::{C2, SEATS, Script, conflicts::scan};
 
 const SHARDS: usize = 4;
 const SLOWDOWN: u64 = 32;
@@ -146,5 +146,32 @@ fn too_many_reads_are_not_told_that_their_shard_is_away() -> Result<()> {
         !causes.is_empty() && causes.iter().all(|&it| it == Unavailable::Congested),
         "{causes:?}"
     );
+    Ok(())
+}
+
+#[test]
+fn reads_that_fill_a_gateways_share_are_told_whether_their_shard_is_away() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.requests = 40;
+    let mut script = Script::with(setup);
+    script.commit(C2, vec![ops::put("block", "1", "x")])?;
+    let causes_of_a_flood = |script: &mut Script| {
+        let read = Ask::Read(ReadRequest { reads: vec![scan(1)], snapshot: None });
+        let calls = Vec::from_iter((0..60).map(|_| script.send(C2, read.clone(), ms(5_000))));
+        script.run_for(ms(2_000));
+        let mut causes = Vec::from_iter(calls.iter().filter_map(|&it| match script.response(it) {
+            Some(Response::Unavailable(cause)) => Some(*cause),
+            _ => None,
+        }));
+        causes.dedup();
+        causes
+    };
+    let causes = causes_of_a_flood(&mut script);
+    ensure!(causes == [Unavailable::Congested], "with every node up: {causes:?}");
+
+    SEATS.iter().for_each(|&it| script.cluster.pause(it));
+    causes_of_a_flood(&mut script);
+    let causes = causes_of_a_flood(&mut script);
+    ensure!(causes == [Unavailable::Stalled], "with the shard frozen: {causes:?}");
     Ok(())
 }
