@@ -30,3 +30,12 @@ The provider in the tests is a mock, and their snapshots last three seconds inst
 | A midnight without a time zone | `close_day` refuses it. `timestamp_at` is released, and keeps Python's meaning of local time. |
 
 A repeated hold still leaves an unused payment at the provider, and a cancelled event frees no seats. The guide says both.
+
+The model that made these changes then ran five of the jobs again, on three cores of a busy machine, once at each size. It checked the map, the orders found, the provider's states and the event's balance, and all were right.
+
+| | 2,000 sales of each kind | 20,000 |
+|---|--:|--:|
+| The map's CPU through the card sales | 0.7 s, for 300 pages | 6.2 s, for 2,927. It was 31.5 s. |
+| Finding 100 and 1,000 orders | 0.01 s | 0.10 s. It was 3.6 s. |
+| Refunding both kinds, and settling the cards | 1.8 s and 0.8 s | 12.4 s and 11.5 s |
+| Closing the day | 0.3 s | 2.7 s |

@@ -36,6 +36,7 @@ Each was left out of the Python client in turn, and its test then failed. Go and
 
 `testing/drills/postgres.py kills`, one minute: 108 kills of applications, 15 of coordinators, 8 of the resolver and 6 of PostgreSQL. There were 6,388 seats and the same 6,388 rows, and no false answer.
 After the last applications died, their seven prepared transactions took 2.12 s. PostgreSQL's crashes were immediate shutdowns, not power cuts.
+With [the body's guard](bugs/sql-after-a-rollback-commits-alone.md), another run had 181 kills, 7,025 seats and the same rows, no false answer, and 2.14 s.
 
 Its `rates`, at a load average of 170 on 32 cores, as medians of three:
 
