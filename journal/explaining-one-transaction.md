@@ -31,6 +31,13 @@ An explanation is put together from all the coordinators' notes.
 A shard's lock table knows a holder's ticket, not its id, and an index would cost every vote. Instead a sweep every 25 ms takes up to 128 branches that have
 waited for 50 ms, and finds their holders in one pass. So the holder that is named is the one at that moment. In a long queue it is one of many.
 
+## After the blind drill
+
+- A hot key read like one slow holder. The sweep now also gives the length of the key's queue, as `in_line`. That is one look-up for a branch that has waited for 50 ms, and nothing for any other. Only a caller who may see the key is told.
+  A queue behind a stuck holder is long too, so the guide says to explain the holder. The message belongs to cluster version 18, which no release has.
+- The leader stood among the late members, and then again with its write's time. It is now named once, apart from its followers. `waited_for.nodes` still has every slow member.
+- `status` and the console give the first reason why a host is not safe to restart.
+
 ## Overload
 
 A plain ring of 16,384 would last 0.16 s at 100,000 slow commits a second, and each would pay for a search and an allocation. A token bucket would keep a leader's

@@ -12,6 +12,7 @@ from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
+from unittest.mock import ANY
 
 import httpx
 import pytest
@@ -105,7 +106,7 @@ def test_a_frozen_shard_and_the_key_that_is_held_meanwhile_are_named(cluster: Cl
     assert (waiter["reason"], waiter["at"]) == ("busy", SEAT)
     assert "shard orders-0 was silent" in summary(cluster, holder["id"])
     held = f'key "12" of "gala/A" in shard seats-0, which {holder["id"]} held'
-    assert held in summary(cluster, waiter["id"])
+    assert f"{held}. No other was in line" in summary(cluster, waiter["id"])
 
     # Every coordinator says the same, and so does a resend.
     found = [explained(cluster, waiter["id"], via) for via in range(3)]
@@ -131,6 +132,8 @@ def test_a_hot_key_is_named_with_a_buyer_who_held_it(cluster: Cluster) -> None:
     said = summary(cluster, last["id"])
     holder = re.search(r'key "12" of "gala/A" in shard seats-0, which (\S+) held', said)
     assert holder and holder[1] in {it["id"] for it in results} - {last["id"]}, said
+    in_line = step(explained(cluster, last["id"]), "vote")["waited_for"]["in_line"]
+    assert in_line > 10 and f"{in_line} were in line" in said, said
 
 
 def test_a_slow_disk_is_named(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -143,7 +146,9 @@ def test_a_slow_disk_is_named(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -
         flag.touch()
         sale = commit(cluster, take())
         flag.unlink()
-        assert "the disks of decision-" in summary(cluster, sale["id"])
+        said = summary(cluster, sale["id"])
+        leader = re.search(r"the disks of decision-.* The leader, (\S+), ", said)
+        assert leader and said.count(leader[1]) == 1, said
         waited_for = step(explained(cluster, sale["id"]), "log")["waited_for"]
         assert len(waited_for["nodes"]) >= 2 and waited_for["sync_ms"] >= 80, waited_for
 
@@ -160,13 +165,14 @@ def test_a_key_and_its_holder_are_shown_only_to_who_may_see_them(secure_cluster:
     def waited_for(answer: Any, headers: dict[str, str]) -> Any:
         return step(explained(secure_cluster, answer["id"], 0, **headers), "vote")["waited_for"]
 
-    key = {"groups": ["seats-0"], "partition": "gala/A", "key": "12"}
+    key = {"groups": ["seats-0"], "partition": "gala/A", "key": "12", "in_line": ANY}
     assert waited_for(own, shop) == key | {"held_by": holder["id"]}
     assert waited_for(rivals, rival) == key
     assert holder["id"] not in str(explained(secure_cluster, rivals["id"], 0, **rival))
     assert blinds["at"] == {"store": "seats", "shard": "seats-0"}
     shown = str(explained(secure_cluster, own["id"], 0, **blind))
     assert "seats-0" in shown and "gala" not in shown and holder["id"] not in shown
+    assert "in_line" not in shown
     assert explained(secure_cluster, own["id"], 0, **rival)["explain"] is None
     assert holder["id"] in run(secure_cluster, "explain", "--as-app", "rival", rivals["id"])
 

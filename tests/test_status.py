@@ -43,6 +43,7 @@ def test_a_restart_is_safe_only_if_every_group_keeps_a_sound_majority(cluster):
     eventually("safety", lambda: check("seats-0a,coordinator-1").returncode == 0)
     assert check("seats-0a,seats-0b").returncode == 5
     assert check("127.0.0.1").returncode == 5
+    assert re.search(r"127.0.0.1 .* NO: \S+ would be left with 0 of the 2", status(cluster).stdout)
     assert check("nobody").returncode == 1
 
     cluster.kill("seats-0c")

@@ -206,10 +206,10 @@ function draw(overview) {
   ]);
 }
 
-function restartable({ name, safe_to_restart }, nodesByHost) {
+function restartable({ name, safe_to_restart, restart_obstacle }, nodesByHost) {
   const nodes = new Map(nodesByHost).get(name);
   if (safe_to_restart) return "Yes";
-  return nodes ? `One node at a time: ${some(nodes)}` : span("bad", "No");
+  return nodes ? `One node at a time: ${some(nodes)}` : span("bad", `No: ${restart_obstacle}`);
 }
 
 function drawHealth(className, text) {

@@ -176,12 +176,15 @@ impl Narrator<'_> {
     fn wait(&self, shard: GroupId, wait: &Wait) -> (WaitedFor, String) {
         let at = blame::place(shard, wait.names(), self.caller, self.topology).unwrap_or_default();
         let is_operator = self.caller.may(Need::Monitor).is_ok();
-        let holder = if let Wait::Key(_, holder) = wait { *holder } else { None };
+        let (holder, in_line) = match *wait {
+            Wait::Key(_, holder, count) => (holder, at.partition.is_some().then_some(count)),
+            _ => (None, None),
+        };
         let may_see = |it: &TxnKey| is_operator || it.app == self.txn.app && at.partition.is_some();
         let held_by = holder.filter(may_see).map(|it| it.id);
         let (shard, a_key) =
             (self.group(shard), if at.partition.is_some() { "" } else { "a key in " });
-        let detail = match (wait, held_by) {
+        let mut detail = match (wait, held_by) {
             (Wait::Key(..), Some(id)) => format!("it waited for {a_key}{at}, which {id} held"),
             (Wait::Key(..), None) => {
                 format!("it waited for {a_key}{at}, which another transaction held")
@@ -192,19 +195,25 @@ impl Narrator<'_> {
             (Wait::Disk, _) => format!("shard {shard} had to read from its disk"),
             (Wait::Log, _) => format!("shard {shard} was behind in writing to its disks"),
         };
+        detail.extend(in_line.map(|count| match count {
+            ..2 => ". No other was in line".into(),
+            _ => format!(". {count} were in line for it"),
+        }));
         let At { partition, key, .. } = at;
-        (WaitedFor { partition, key, held_by, ..of_groups([shard]) }, detail)
+        (WaitedFor { partition, key, held_by, in_line, ..of_groups([shard]) }, detail)
     }
 
     fn log(&self, leader: &str, course: &Course, took: Duration) -> Step {
         let (group, nodes) = (self.own_group(), course.late.iter().map(|&it| self.node(it)));
         let nodes = Vec::from_iter(nodes);
         let mut detail = format!("it waited for the disks of {group}");
-        if !nodes.is_empty() {
-            detail += &format!(", and these were late: {}", nodes.join(", "));
+        let followers = Vec::from_iter(nodes.iter().map(String::as_str).filter(|&it| it != leader));
+        if !followers.is_empty() {
+            detail += &format!(", and these followers were late: {}", followers.join(", "));
         }
         if let Some(sync_ms) = course.sync_ms {
-            detail += &format!(". A write on {leader}, the leader, took {sync_ms} ms");
+            let slow = if followers.len() < nodes.len() { "had a slow disk, and " } else { "" };
+            detail += &format!(". The leader, {leader}, {slow}took {sync_ms} ms for a write");
         }
         let waited_for = WaitedFor { nodes, sync_ms: course.sync_ms, ..of_groups([group]) };
         step(StepName::Log, took, waited_for, detail)

@@ -100,6 +100,9 @@ pub struct WaitedFor {
     /// The transaction that held the key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub held_by: Option<TxnId>,
+    /// How many were waiting for the key, this one included, soon after it began to.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub in_line: Option<u16>,
     /// How long a write to the decision leader's own log took meanwhile.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sync_ms: Option<u16>,

@@ -26,8 +26,8 @@ pub enum Hindrance {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Wait {
-    /// A timer's rows have no names.
-    Key(Option<Names>, Option<TxnKey>),
+    /// With its holder, and how many were in line for it. A timer's rows have no names.
+    Key(Option<Names>, Option<TxnKey>, u16),
     /// The key's queue was full.
     Crowd(Option<Names>),
     Seats(Names),
@@ -40,7 +40,7 @@ pub enum Wait {
 impl Wait {
     pub fn names(&self) -> Option<&Names> {
         match self {
-            Self::Key(names, _) | Self::Crowd(names) => names.as_ref(),
+            Self::Key(names, ..) | Self::Crowd(names) => names.as_ref(),
             Self::Seats(names) => Some(names),
             Self::Thread | Self::Disk | Self::Log => None,
         }

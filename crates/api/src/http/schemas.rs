@@ -70,6 +70,8 @@ struct WaitedFor {
     key: Option<String>,
     /// The transaction that held the key.
     held_by: Option<Id>,
+    /// How many were waiting for the key, this one included.
+    in_line: Option<u16>,
     /// How long a write to the decision leader's own log took meanwhile.
     sync_ms: Option<u16>,
 }

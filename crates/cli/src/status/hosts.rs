@@ -8,14 +8,9 @@ use crate::table::table;
 pub fn summary(layout: &LayoutStatus) -> String {
     let rows = layout.hosts.iter().map(|host| {
         let zone = host.zone.clone().unwrap_or("-".into());
-        let (up, is_safe) = (format!("{} of {}", host.up, host.nodes), host.safe_to_restart);
-        [
-            host.name.clone(),
-            zone,
-            up,
-            host.spares.to_string(),
-            if is_safe { "yes" } else { "NO" }.into(),
-        ]
+        let up = format!("{} of {}", host.up, host.nodes);
+        let verdict = host.restart_obstacle.as_ref().map_or("yes".into(), |it| format!("NO: {it}"));
+        [host.name.clone(), zone, up, host.spares.to_string(), verdict]
     });
     let mut lines = vec![table(["HOST", "ZONE", "NODES UP", "SPARES UP", "SAFE TO RESTART"], rows)];
     lines.extend(layout.forming.iter().map(|store| {

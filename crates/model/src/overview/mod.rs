@@ -61,6 +61,8 @@ pub struct HostStatus {
     pub up: usize,
     pub spares: usize,
     pub safe_to_restart: bool,
+    /// The first reason why it is not.
+    pub restart_obstacle: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,13 +173,15 @@ impl LayoutStatus {
         let hosts = homes.into_iter().map(|((zone, name), nodes)| {
             let up = nodes.iter().filter(|&&node| health.answers(node));
             let spares = up.clone().filter(|&&node| topology.is_idle(node)).count();
+            let restart_obstacle = health.obstacles_to_restarting(&nodes).next();
             HostStatus {
                 name: name.into(),
                 zone: zone.clone(),
                 nodes: nodes.len(),
                 up: up.count(),
                 spares,
-                safe_to_restart: health.can_restart(&nodes),
+                safe_to_restart: restart_obstacle.is_none(),
+                restart_obstacle,
             }
         });
         let forming = topology.stores().iter().filter(|store| store.is_forming);

@@ -47,7 +47,9 @@ impl Leader {
             let wait = match &branch.obstacle {
                 Some(obstacle) if replay_limit::is_room(obstacle) => Wait::Log,
                 Some(Obstacle { key, .. }) => {
-                    Wait::Key(names_of(key), holders[&key[..]].map(|it| it.1))
+                    let in_line =
+                        self.keys.locks.queues.waiters_for(key).min(u16::MAX.into()) as u16;
+                    Wait::Key(names_of(key), holders[&key[..]].map(|it| it.1), in_line)
                 }
                 None if branch.is_scheduled => Wait::Thread,
                 None if branch.is_reported && branch.body.claim().is_some() => {

@@ -90,7 +90,7 @@ fn a_frozen_shard_is_blamed_and_so_is_the_holder_of_a_key() -> Result<()> {
         let names = Some(Names { partition: "gala".into(), key: Some("12".into()) });
         ensure!((blamed.reason, blamed.shard, &blamed.names) == (Reason::Busy, seats, &names));
         let holder = TxnKey { id: script.id_in(holder)?, app: <_>::default() };
-        let wait = (seats, Wait::Key(names, Some(holder)));
+        let wait = (seats, Wait::Key(names, Some(holder), 1));
         ensure!(course.wait.as_deref() == Some(&wait), "the holder is not named: {course:?}");
         Ok(())
     })
