@@ -43,6 +43,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 **Fixed: wrong answers**
 
 - [claim-misses-a-refund](claim-misses-a-refund.md): A claim passed over seats that were just refunded
+- [claim-loses-its-seats-in-an-upgrade](claim-loses-its-seats-in-an-upgrade.md): A resend of a claim could lack its seats
 - [notary-skips-an-entry](notary-skips-an-entry.md): A notary could overlook the last commit in its log
 - [equal-value-passes-for-a-version](equal-value-passes-for-a-version.md): In a replay, another buyer's equal value passed for a version
 - [rejected-upgrade-rules-out-going-back](rejected-upgrade-rules-out-going-back.md): `upgrade finish` was rejected after it had ruled out going back

@@ -39,7 +39,7 @@ pub fn check(history: &History) -> Result<Fates> {
     }
     let receipts = receipts(history);
     let fate = |(id, calls): (TxnId, Vec<_>)| {
-        let mut fate = fate(id, &calls, receipts.get(&id))?;
+        let mut fate = fate(id, &calls, receipts.get(&id), history)?;
         if matches!(fate.outcome, Some(Outcome::Committed(_))) && !fate.is_open {
             fate.bound = claims::committed(&history.contents[&id][fate.content], &fate.claimed)?;
         }
@@ -48,7 +48,12 @@ pub fn check(history: &History) -> Result<Fates> {
     by_id.into_iter().map(fate).collect()
 }
 
-fn fate(id: TxnId, calls: &[&Call], receipt: Option<&(Timestamp, usize)>) -> Result<Fate> {
+fn fate(
+    id: TxnId,
+    calls: &[&Call],
+    receipt: Option<&(Timestamp, usize)>,
+    history: &History,
+) -> Result<Fate> {
     let acknowledged = calls.iter().find_map(|call| match (&call.ask, &call.answer) {
         (Ask::Commit { content, .. }, Some((_, Response::Decided(Outcome::Committed(_))))) => {
             Some(*content)
@@ -93,6 +98,14 @@ fn fate(id: TxnId, calls: &[&Call], receipt: Option<&(Timestamp, usize)>) -> Res
         Some(Outcome::Committed(_)) => {
             ensure!(candidates.contains(&fate.content), "{id} committed though it was rejected");
             fate.is_open = shown.is_none() && candidates.len() > 1;
+            if fate.is_open && !fate.claimed.is_empty() {
+                // Only a claim can have been given seats.
+                let is_a_claim =
+                    |it: &usize| claims::claim_of(&history.contents[&id][*it]).is_some();
+                let mut claims = candidates.iter().copied().filter(is_a_claim);
+                fate.content = claims.next().unwrap_or(fate.content);
+                fate.is_open = claims.next().is_some();
+            }
         }
         Some(Outcome::Aborted { reason: Reason::Cancelled, .. }) => {
             let was_resolved = calls.iter().any(|call| matches!(call.ask, Ask::Resolve(_)));

@@ -567,3 +567,28 @@ fn a_claim_is_rejected_until_the_upgrade_is_finished() -> Result<()> {
     script.expect_claim(1, got("1"))?;
     script.finish()
 }
+
+#[test]
+fn a_leader_that_has_not_heard_of_the_upgrade_logs_no_claim_without_its_seats() -> Result<()> {
+    let shape = Shape { coordinators: 5, decision_groups: 3, ..Shape::default() };
+    let setup = Setup::steady(shape).with_first_version(ClusterVersion::OLDEST);
+    let mut script = Script::with(setup).with_seats("1")?;
+    // It is not in the catalog, so it has layouts only from the others.
+    let stale = NodeId(3);
+    script.withhold_layouts_from(&[stale]);
+    let (required, active) = (ClusterVersion::CLAIMS, ClusterVersion::CLAIMS);
+    script.cluster.ask(C0, Request::Reshape(Change::Upgrade(Versions { required, active }).into()));
+    script.run_for(ms(500));
+    let ask = script.led_by(stale, vec![claim(1)]);
+    let id = ask.id().context(LOST_TRACK)?;
+    let call = script.send(C0, ask, ms(5_000));
+    script.run_for(ms(100));
+    script.release();
+    script.run_for(ms(500));
+    script.expect_told(call, got("1"))?;
+    let lookup = script.send(C0, Ask::Lookup(id), ms(5_000));
+    script.run_for(ms(100));
+    script.expect_told(lookup, got("1"))?;
+    probes::demand("a claim's commit waits for a later layout")?;
+    script.finish()
+}

@@ -63,6 +63,12 @@ impl DecisionLeader {
             // Once this node has it too, `reroute` plans the attempt again if need be.
             probe!("a timer's commit waits for a later layout");
             None
+        } else if attempt.claimed().is_some()
+            && cx.shared.topology.layout().versions.active < ClusterVersion::CLAIMS
+        {
+            // Its gateway has heard that the upgrade is finished. The records of the version before have no seats.
+            probe!("a claim's commit waits for a later layout");
+            None
         } else if self.parcelling.holds_back(sequence, attempt.slot) {
             probe!("a commit waits for its parcel");
             attempt.trail.note_wait_for_parcel(cx.now);

@@ -1,0 +1,8 @@
+# Only a claim has seats
+
+**What changed.** An id can be sent with two contents, and be heard of only by `resolve`. The history checker then guessed which had committed, and did not bind a claim. With seats in that answer it panicked, in seed 709616338672 of `claims`.
+It now takes the content that has a claim, if only one has.
+
+**Is it as strict?** Stricter: that transaction is now checked as bound. The seed passes, though its run has changed too.
+
+**Review.** None yet.
