@@ -13,7 +13,7 @@ No rule of the planner can close that, because its reports are old when the layo
 | Until then it has promised nothing. After 0.5 s it begins to copy the former holder's log and table, file by file. If that ends first, it opens those, and rejoins as after a reboot. | The copy is usable whatever has become of the rest of the group, and of the catalog. |
 | Once it has joined and reached its floor, it is sound while it still copies its table, if another follower's log reaches its own. | It may stand, and pass on entries that only it and a lost leader had. |
 
-The files must be from the very tenure before, which the layout now names. If no witness speaks for them, or the newcomer [may have joined before](bugs/emptied-newcomer-passes-for-rebooted.md), they count as an old disk, which only a vouch can use.
+The files must be from the very tenure before, which the layout now names. If no witness speaks for them, or the newcomer [may have joined before](bugs/emptied-newcomer-passes-for-rebooted.md), they count as an old disk, which only a vouch can use. [After two losses at once](bugs/power-cut-while-healing-two-losses.md) they need no witness.
 To an operator they also count as one [until every peer has answered](bugs/lone-newcomer-passes-for-rebooted.md).
 The former holder first marks its directory, so that no stale layout opens it again. A newcomer that gets nothing from it for 30 s joins as before.
 The messages and the layout's field need cluster version 15. Until an upgrade is finished, only the planner's guard and the third rule apply.

@@ -34,5 +34,5 @@ The shard still waits for a node to return, or to be rebuilt, if:
 - the survivor lacks a commit that the feeds have dropped. No cure is possible then.
 - it has such a commit, but never heard that its entry was replicated. A copy has only what is applied.
 - it has rebooted, or most of a decision group has restarted since the shard had a leader.
-- the former holder has rebooted, and [something else fails during the copy](bugs/power-cut-while-healing-two-losses.md). That takes a vouch.
+- the power fails [just as the newcomer accepts its invitation](bugs/power-cut-while-healing-two-losses.md), and takes the survivor's disk. That takes a vouch.
 - the newcomer dies during its copy. It is not replaced, because only it can inherit from the former holder.

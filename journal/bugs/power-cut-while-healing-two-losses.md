@@ -1,22 +1,29 @@
-# A further failure, while a shard is healed from its last replica, needs an operator
+# A further failure, while a shard was healed from its last replica, needed an operator
 
-**What you would see.** A shard has lost two nodes, and a spare is copying the table of the third. Then the power fails, and that third comes back on an old or empty disk. Nothing is sold, though every machine is up. `status` says that each decision group's roll call needs the shard.
+**Fixed.** It came with [healing from the last replica](../healing-from-the-last-replica.md), and was in no release. No test lost a sale.
 
-**What to do.** If no coordinator's disk was put back, give the vouches that `status` prints for the decision groups, and clear the losses that they record. The shard then refounds itself, unless only the moved replica had its last commits. In that case copy that node's directory before any other vouch.
+**How it showed.** A shard had lost two nodes, and a spare was copying the table of the third. Then the power failed, and that third came back on an old or empty disk. Nothing was sold, though every machine was up.
+On real processes that happened in 9 of 14 runs. In the simulator, 17 of 40 random runs with further failures needed an operator.
 
-**Open.** It came with [healing from the last replica](../healing-from-the-last-replica.md). c05bddb9 moves nobody there, so its two silent nodes return as members. No test has lost a sale.
+**Cause.** The newcomer inherits its predecessor's files. That machine had rebooted, so no witness spoke for them, and they counted as an old disk. The newcomer then answered neither its peers nor a roll call.
+The scripts of the cure had only crashed the two nodes, which keeps their witnesses.
 
-**Cause.** The newcomer inherits its predecessor's files. That machine has rebooted, so no witness speaks for them, and the newcomer still counts as having lost data. It answers neither its peers nor a roll call. The scripts of the cure had only crashed the two nodes, which keeps their witnesses.
+**Fix.** After two losses at once, the former holder's files need no witness. They count as a rebooted disk, which is what they would have been had nobody been moved. A witness that speaks against them still counts.
+They still count as lost to an operator and to a roll call [until every peer has answered](lone-newcomer-passes-for-rebooted.md). No message or file has changed.
 
-| beside a predecessor that has rebooted | what waits | seen |
-|---|---|---|
-| A power cut of everything takes the survivor's disk. | Every decision group, since only one replica answers the roll calls. | In 9 of 14 runs on real processes. After three of them the vouches were given, and every sale was there. |
-| The same, and the third replica lacks a commit that the feeds have dropped. | The shard too, after those vouches. By reading, the newcomer still seems able to inherit, and so does not stand in for the survivor. That would need no power cut. | In the simulator |
-| Three coordinators restart, and the third replica returns rebooted. | The shard. That replica needs the newcomer's answer, and so small a group speaks for no founder. | In the simulator |
+| option | verdict |
+|---|---|
+| Believe any former holder's files | The model elects two leaders, with that disk and one other old. After an ordinary move the group has its majority, and nobody expects the disk that has left to matter. |
+| Believe them only after two losses, where that disk stays one of the shard's three | Chosen. Two old disks of those three are beyond the guarantees, as they are without the move. [The model](../../testing/models/old-disks.txt) holds in all 40.8 million states. |
+| Move nobody, as c05bddb9 does | Two losses would wait for an operator again. |
 
-**Fixed:** it used to take no further failure. An inherited log that was shorter than the first copy kept the newcomer from reporting, and no founder bids while a peer that it hears has sent no report. Of 40 random runs, 20 then needed an operator with every machine back.
-Such a log now counts, as its former holder's would have, and no founder waits for that newcomer's report. Seventeen of those runs still do, each after a restart of every coordinator: 16 with groups of three, and one of the twelve with groups of six. The test is `survivors::either_of_the_two_or_both_may_return_rebooted_during_the_copy`.
+**Evidence.** Of 60 random runs in the simulator, 3 needed an operator. Each had three coordinators that had all restarted, one empty disk and two rebooted ones. That [waits without any move too](rebooted-replica-waits.md).
+The runs on real processes were not repeated.
 
-**A lead.** Inherited files could count as merely rebooted once both peers have shown that the seat has had no generation. A first copy alone must not, since it lacks the end of the survivor's log. That needs the model first.
+**What remains,** by reading. A newcomer that has accepted the founder's invitation can no longer inherit, and counts as lost until it has the founder's entry. A power cut in that moment which also takes the survivor's disk leaves one replica to answer the roll calls, and needs a vouch.
 
-**Tests.** Expected to fail: `survivors::the_survivors_disk_may_be_lost_in_a_power_cut_of_everything`. [A patch](power-cut-while-healing-two-losses.patch) has the random script that found these.
+**Fixed earlier:** it used to take no further failure. An inherited log that was shorter than the first copy kept the newcomer from reporting, and no founder bids while a peer that it hears has sent no report.
+Such a log now counts, as its former holder's would have, and no founder waits for that newcomer's report. The test is `survivors::either_of_the_two_or_both_may_return_rebooted_during_the_copy`.
+
+**Tests.** `survivors::the_survivors_disk_may_be_lost_in_a_power_cut_of_everything`, `compound_failures::a_shard_that_is_healed_from_its_last_replica_survives_further_failures` and `moves::nor_are_those_of_a_holder_that_has_rebooted_since_an_ordinary_move`.
+The planted mistakes are `rebooted-predecessor-counts-as-old` and `any-bequest-is-believed`.

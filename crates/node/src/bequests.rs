@@ -39,7 +39,7 @@ pub struct Visit {
 
 enum Errand {
     KeepWitness,
-    DrawUp { since: Timestamp, id: u64 },
+    DrawUp { since: Timestamp, id: u64, needs_a_witness: bool },
     Read { will: Arc<Will>, place: Place, most: usize, to: NodeId },
     Add(Inheritance, Piece),
     Discard,
@@ -95,7 +95,9 @@ impl Errand {
     fn run(self, disk: &Arc<dyn Disk>) -> Result<Option<Brought>, Fault> {
         Ok(match self {
             Self::KeepWitness => tenure::keep_witness(&**disk).map(|()| None)?,
-            Self::DrawUp { since, id } => Will::draw_up(disk, since, id)?.map(Brought::Will),
+            Self::DrawUp { since, id, needs_a_witness } => {
+                Will::draw_up(disk, since, id, needs_a_witness)?.map(Brought::Will)
+            }
             Self::Read { will, place, most, to } => {
                 let piece = will.read(&**disk, place, most)?;
                 piece.map(|it| Brought::Answer(to, Signal::Piece(will.id, it)))
@@ -187,7 +189,10 @@ impl Node {
             (None, _) if self.holdings.is_busy(group) => {}
             (None, _) => {
                 let id = self.holdings.rng.u64(1..);
-                self.visit(group, tenure, Errand::DrawUp { since, id });
+                // After two losses at once this disk is still one of the shard's three, as if nobody had been moved.
+                let successor = self.topology.group(group).tenure_of(to);
+                let needs_a_witness = successor.is_none_or(|it| it.first_copy.is_none());
+                self.visit(group, tenure, Errand::DrawUp { since, id, needs_a_witness });
             }
         }
     }

@@ -20,8 +20,8 @@ pub struct Will {
     /// Random. The directory may have been exchanged between two wills.
     pub id: u64,
     salt: u64,
-    /// Its witness says that the directory has all that was ever synced there.
-    is_current: bool,
+    /// Otherwise the files count as an old disk.
+    is_believed: bool,
     /// With their sizes.
     files: Vec<(String, u64)>,
 }
@@ -52,20 +52,29 @@ fn is_passed_on(name: &str) -> bool {
 
 impl Will {
     /// `None` unless the directory is from that tenure. No replica may have it open, and none will again.
-    pub fn draw_up(disk: &Arc<dyn Disk>, since: Timestamp, id: u64) -> Result<Option<Self>, Fault> {
+    pub fn draw_up(
+        disk: &Arc<dyn Disk>,
+        since: Timestamp,
+        id: u64,
+        needs_a_witness: bool,
+    ) -> Result<Option<Self>, Fault> {
         let salt = directory::salt(&**disk)?;
         if !tenure::freeze(&**disk, since)? {
             return Ok(None);
         }
         tenure::keep_witness(&**disk)?;
         let spec = SegmentSpec { bytes: 0, is_filled: false };
-        let is_current = Log::open(disk.clone(), salt, id, spec)?.2 == Provenance::Current;
+        let is_believed = match Log::open(disk.clone(), salt, id, spec)?.2 {
+            Provenance::Current => true,
+            Provenance::Unknown => !needs_a_witness,
+            Provenance::Behind => false,
+        };
         let mut files = Vec::new();
         for name in disk.list()?.into_iter().filter(|name| is_passed_on(name)) {
             let size = disk.open(&name, Access::Bulk)?.size()?;
             files.push((name, size));
         }
-        Ok(Some(Self { id, salt, is_current, files }))
+        Ok(Some(Self { id, salt, is_believed, files }))
     }
 
     pub fn read(&self, disk: &dyn Disk, place: Place, most: usize) -> io::Result<Option<Piece>> {
@@ -91,7 +100,7 @@ impl Inheritance {
 
     /// The files are to count as an old disk, whatever their witness says.
     pub fn distrust(&mut self) {
-        self.will.is_current = false;
+        self.will.is_believed = false;
     }
 
     /// The piece must be the next. Without room for it, all is given up.
@@ -125,8 +134,8 @@ impl Inheritance {
         file.sync()
     }
 
-    /// The directory then opens as after a reboot, or as an old disk if the former holder's witness did not
-    /// speak for it. A crash leaves it without an identity, so that it is started afresh.
+    /// The directory then opens as after a reboot, or as an old disk if the will is not believed.
+    /// A crash leaves it without an identity, so that it is started afresh.
     pub fn install(self, disk: &dyn Disk, owner: &str) -> io::Result<()> {
         disk.remove_if_there(IDENTITY)?;
         disk.sync()?;
@@ -135,7 +144,7 @@ impl Inheritance {
             disk.rename(&format!("{COPY}{name}"), name)?;
         }
         disk.sync()?;
-        if self.will.is_current { disk.set_witness(None) } else { log::witness_nothing(disk) }?;
+        if self.will.is_believed { disk.set_witness(None) } else { log::witness_nothing(disk) }?;
         directory::identify(disk, owner, self.will.salt)
     }
 }

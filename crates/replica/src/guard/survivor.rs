@@ -10,8 +10,10 @@
 //!    However long those take, it rejoins without them only if a majority has its floor.
 //! 4. A founder with such a guest shows that its table meets the feeds, and not only its log. The guest lacks the rest.
 //! 5. If the survivor then loses its disk before the guest is sound, the guest may be the founder, as an old disk may.
+//! 6. The predecessor's disk stays one of the shard's three until the newcomer is sound. So its files need no witness:
+//!    after a reboot they count for as much as they would have without the move.
 //!
-//! `testing/models/survivor.py` models these rules. Change it first.
+//! `testing/models/survivor.py` models these rules, and `old-disks.rs` beside it the last. Change them first.
 
 use ledgerline_model::layout::FirstCopy;
 

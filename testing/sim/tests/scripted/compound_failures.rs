@@ -62,6 +62,74 @@ impl Loaded {
     }
 }
 
+/// One of the shard's disks, the newcomer's included, may go back or be emptied.
+fn lose_two_and_more(seed: u64) -> Result<()> {
+    let mut dice = Dice::new(seed).fork();
+    let size = dice.pick(&[3, 3, 6]);
+    let shape = Shape { coordinators: size, replicas: size, ..Shape::default() };
+    let mut setup = Setup::steady(shape).with_spares(2, 0);
+    setup.tuning.replace_after = ms(2_000);
+    if dice.bool() {
+        (setup.tuning.checkpoint_log_bytes, setup.tuning.catch_up_bytes) = (1, 1);
+    }
+    let topology = setup.topology.clone();
+    let mut it = Loaded::new(setup, seed, dice);
+    let (shard, mut members) = (topology.shards()[0].id, topology.shards()[0].members);
+    it.dice.shuffle(&mut members);
+    let [survivor, first, second] = members.three();
+    it.run(200..400);
+    let mut backups = Vec::from(members.three().map(|node| it.script.cluster.back_up_disk(node)));
+    it.run(200..600);
+    it.script.cluster.cut_power(first);
+    it.run(1..100);
+    it.script.cluster.cut_power(second);
+    let deadline = it.script.now() + ms(5_000);
+    while it.script.now() < deadline && !it.script.cluster.topology.group(shard).has_newcomer() {
+        it.run(20..40);
+    }
+    let present = it.script.cluster.topology.group(shard).members;
+    let newcomer = present.into_iter().find(|it| !members.contains(it)).unwrap_or(survivor);
+    it.script.cluster.host(newcomer).disk_delay = ms(it.dice.pick(&[0, 20]));
+    let (mut has_restarted, mut has_harmed) = (false, false);
+    for _ in 0..it.dice.usize(1..=4) {
+        let longest = it.dice.pick(&[30, 300, 2_500]);
+        it.run(1..longest);
+        let node = it.dice.pick(&[survivor, survivor, newcomer, first, second]);
+        let fault = it.dice.usize(..6);
+        has_restarted |= fault < 2;
+        match fault {
+            0 => it.power_cycle(&Vec::from_iter(topology.nodes())),
+            1 => it.script.restart(topology.coordinators()),
+            2 => it.power_cycle(&[node]),
+            3 => it.script.cluster.start(it.dice.pick(&[first, second])),
+            _ if backups.is_empty() => {}
+            _ => {
+                let place = members.iter().position(|&it| it == node);
+                let backup = place.filter(|_| it.dice.percent(70)).map(|it| backups.remove(it));
+                backups.clear();
+                if it.script.cluster.topology.group(shard).members.contains(&node) {
+                    has_harmed = true;
+                    it.script.cluster.cut_power(node);
+                    it.script.cluster.put_disk_back(node, backup.unwrap_or_default());
+                    it.script.cluster.start(node);
+                }
+            }
+        }
+    }
+    it.run(1..3_000);
+    // So small a group then speaks for no founder, whether or not anybody has been moved.
+    if size == 3 && has_restarted && has_harmed {
+        it.script.start_all_but(&[]);
+        return it.script.finish();
+    }
+    it.finish()
+}
+
+#[test]
+fn a_shard_that_is_healed_from_its_last_replica_survives_further_failures() -> Result<()> {
+    for_each_seed(0..3, lose_two_and_more)
+}
+
 /// Every sale makes a parcel. The limit may be changing as the power fails, and the power may fail again.
 fn cut_power_twice(seed: u64) -> Result<()> {
     let mut dice = Dice::new(seed).fork();

@@ -7,7 +7,7 @@ use ledgerline_node::Message;
 use ledgerline_protocol::{self as protocol, Admin};
 use ledgerline_sim::cluster::platter::Directory;
 use ledgerline_sim::healing::{is_whole_without, removal};
-use ledgerline_sim::{Setup, Shape, clients::ops, ms};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes};
 
 use crate::{C0, C1, LOST_TRACK, SEATS, Script, forgetful};
 
@@ -242,6 +242,28 @@ fn files_for_which_no_witness_speaks_are_not_believed() -> Result<()> {
     let replica = it.script.cluster.replica(spare, DECISION).context(LOST_TRACK)?;
     ensure!(replica.last_index > 0 && replica.storage.has_lost_data, "it has {replica:?}");
     it.script.denies_no_sale(sale)
+}
+
+/// It was down when it was moved, so it has kept no witness. A group that had its majority no longer counts that disk.
+#[test]
+fn nor_are_those_of_a_holder_that_has_rebooted_since_an_ordinary_move() -> Result<()> {
+    let mut it = Move::of(SHARD)?;
+    let spare = it.spare();
+    it.script.cluster.cut_power(it.leaving);
+    it.script.hold(move |(from, to), sent| sent.is_within(SHARD) && [from, to].contains(&spare));
+    it.order();
+    it.await_the_beginning()?;
+    it.script.cluster.start(it.leaving);
+    it.script.run_for(ms(4_000));
+    probes::demand("a newcomer inherits its predecessor's files")?;
+    it.script.lose_held();
+    it.script.hold(move |(from, to), sent| {
+        from == spare && sent.contains("is_lost: true") || to == spare && sent.is_within(SHARD)
+    });
+    it.script.run_for(ms(100));
+    let offers_no_log = it.script.cluster.held.iter().any(|it| it.0.0 == spare);
+    ensure!(offers_no_log, "it could refound the shard from those files");
+    Ok(())
 }
 
 /// The power goes everywhere, or only where the former holder and the leader are.

@@ -166,12 +166,12 @@ fn with_a_power_cut_that_takes_the_survivors_disk() -> Result<Script> {
     Ok(script)
 }
 
-// Known issue: power-cut-while-healing-two-losses
 #[test]
-#[should_panic(expected = "it waits with every machine back")]
-fn the_survivors_disk_may_be_lost_in_a_power_cut_of_everything() {
-    let mut script = with_a_power_cut_that_takes_the_survivors_disk().unwrap();
-    assert!(script.sell_seat("2").is_ok(), "it waits with every machine back");
+fn the_survivors_disk_may_be_lost_in_a_power_cut_of_everything() -> Result<()> {
+    let mut script = with_a_power_cut_that_takes_the_survivors_disk()?;
+    script.sell_seat("2").context("it waits with every machine back")?;
+    script.finds_sold(&["0", "1", "2"])?;
+    script.finish()
 }
 
 /// The copy is then left half done, or is finished as a hollow replica's.
