@@ -279,6 +279,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [new-group-holds-up-a-refounding](new-group-holds-up-a-refounding.md): A decision group that had just been added kept a shard from being refounded
 - [power-cut-while-healing-two-losses](power-cut-while-healing-two-losses.md): A power cut needed an operator while a shard was healed from its last replica
 - [stale-shard-votes-for-a-new-group](stale-shard-votes-for-a-new-group.md): Old disks cancelled the sale of an added decision group
+- [timer-waits-for-room-beside-a-stopped-shard](timer-waits-for-room-beside-a-stopped-shard.md): The checker blamed a timer that queued behind tries for a stopped shard
 - [writes-pass-the-line-for-deletes](writes-pass-the-line-for-deletes.md): Writes ended beyond the line at which deletes were refused
 - [copied-table-costs-the-feed](copied-table-costs-the-feed.md): One lost disk took commits out of the change feed and the archive's log
 - [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail

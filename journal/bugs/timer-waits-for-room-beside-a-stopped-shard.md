@@ -1,13 +1,13 @@
-# A timer waits for room while another shard is stopped
+# A timer seemed to wait for nothing while another shard was stopped
 
-**What you would see.** One shard is down for long, and a timer that needs only healthy shards is late. No answer is wrong.
+**The fault was the checker's,** and [that is mended](../corrected-checks/timers-at-the-five-seconds.md). No node has changed.
 
-**What to do.** Bring the stopped shard back.
+**How it showed.** In seed 1000021 of `upgrade`, `payments-0` waited for an operator. A timer's branch had waited 1.3 s on `seats-0`, for its decision group's share of the room for heavy branches, and the checker called it "a timer that nothing holds up".
 
-**Open, and not traced.** In seed 1000021 of `upgrade`, `payments-0` waits for an operator. For the whole minute that the checker looks, it finds timers' branches that wait on healthy shards.
-The one that it names had waited 1.3 s on `seats-0`, for its decision group's share of the room for heavy branches.
+**Cause.** That seed shrinks the room to at most a five-thousandth of its real size. In the trace, each branch gets its vote just as the one before it is aborted. Tries that need the stopped shard keep the room until they time out, and the rest queue behind them.
+The checker excused a wait behind such a try's keys, but not behind its room.
 
-**Likely cause.** Attempts that need the stopped shard are retried, and fill that share, which the simulator shrinks. The checker excuses a wait behind such an attempt's keys, but not behind its room.
-So the default share may be large enough, and the fault the checker's. Neither has been shown, and it has not been tried on c05bddb9.
+**At the real size,** `timers::thousands_of_timers_for_a_dead_shard_delay_another_by_one_timeout` shows that other timers go on, and the checker still excuses no wait for room.
+By reading, heavy transactions that need a stopped shard can delay other heavy ones of their decision group there too, until they time out.
 
-**Expected to fail:** `a_timer_fires_though_another_stores_shard_has_stopped`, in `testing/sim/tests/seeds.rs`.
+**Test.** The seed is back among `ordinary_seeds_pass_before_and_during_an_upgrade`.

@@ -4,7 +4,7 @@ By a model that wrote none of this.
 
 ## `upgrade` 5730633291284 is a false alarm
 
-On `e2313526` it fails with "met 19.7s late", for a holder on shard 2 that has no keys and is 3 ms old. **The fault is the checker's, and has not been mended.**
+On `e2313526` it fails with "met 19.7s late", for a holder on shard 2 that has no keys and is 3 ms old. **The fault is the checker's,** and was [mended later](../corrected-checks/timers-at-the-five-seconds.md).
 
 | time, in s | what the trace shows |
 |--:|---|

@@ -93,18 +93,7 @@ fn ordinary_seeds_pass_with_claims() {
 
 #[test]
 fn ordinary_seeds_pass_before_and_during_an_upgrade() {
-    let mut seeds = seeds_of_all_sizes(1_000_000..1_000_040);
-    seeds.retain(|&seed| seed != TIMER_WITHOUT_ROOM);
-    assert_all_pass(&seeds, &[Story::Upgrade]);
-}
-
-const TIMER_WITHOUT_ROOM: u64 = 1_000_021;
-
-// Known issue: timer-waits-for-room-beside-a-stopped-shard
-#[test]
-#[should_panic(expected = "of a timer that nothing holds up")]
-fn a_timer_fires_though_another_stores_shard_has_stopped() {
-    assert_all_pass(&[TIMER_WITHOUT_ROOM], &[Story::Upgrade]);
+    assert_all_pass(&seeds_of_all_sizes(1_000_000..1_000_040), &[Story::Upgrade]);
 }
 
 #[test]

@@ -120,12 +120,13 @@ impl Demand {
         self.judge(sim).with_context(|| format!("at {deadline:?}"))?;
         self.try_leftovers(sim).with_context(|| format!("after {deadline:?}"))?;
         self.note_late_takeovers(sim, deadline);
-        let mut may_outlast_a_handover = sim.now() + HANDOVER > deadline + BOUND;
+        let mut has_one_look = sim.now() + HANDOVER > deadline + BOUND;
         while let Err(error) = self.all_keys_are_free(sim) {
-            if sim.now() >= deadline + BOUND && std::mem::take(&mut may_outlast_a_handover) {
-                self.await_hand_backs(sim)
-                    .with_context(|| format!("at {:?}: {error}", sim.now()))?;
-                continue;
+            if sim.now() >= deadline + BOUND && std::mem::take(&mut has_one_look) {
+                let context = format!("at {:?}: {error}", sim.now());
+                self.await_hand_backs(sim).context(context.clone())?;
+                self.await_firing_timers(sim).context(context)?;
+                break;
             }
             ensure!(sim.now() < deadline + BOUND, "at {:?}: {error}", sim.now());
             self.run_until(sim, (deadline + BOUND).min(sim.now() + POLL))?;
@@ -147,6 +148,23 @@ impl Demand {
                 && !has_heirs(&sim.cluster.topology, it)
         });
         await_hand_backs(sim, &shards)
+    }
+
+    /// Nor must a timer that is firing just then. As at the deadline, it has one attempt, and only if every key has been seen free.
+    fn await_firing_timers(&mut self, sim: &mut Sim) -> Result<()> {
+        let mut last = sim.now();
+        for (shard, lock) in self.held_keys(sim)? {
+            let until = sim.now().saturating_sub(ms(lock.age_ms)) + ONE_ATTEMPT;
+            let is_firing = !sim.history.contents.contains_key(&lock.transaction);
+            ensure!(
+                is_firing && self.has_cleared && until > sim.now(),
+                "shard {shard} has {lock:?}"
+            );
+            self.reprieved.insert((until, shard, lock.transaction));
+            last = last.max(until);
+        }
+        while self.run_until(sim, last)?.is_some() {}
+        Ok(())
     }
 
     /// Keeps asking until the demand is met in full, or else until the deadline.
@@ -395,14 +413,21 @@ impl Demand {
     }
 
     fn all_keys_are_free(&mut self, sim: &mut Sim) -> Result<()> {
-        for (shard, lock) in self.watch_keys(sim)? {
+        let held = self.held_keys(sim)?;
+        held.first().map_or(Ok(()), |(shard, lock)| bail!("shard {shard} has {lock:?}"))
+    }
+
+    /// Without those that a stuck group excuses.
+    fn held_keys(&mut self, sim: &mut Sim) -> Result<Vec<(GroupId, LockHolder)>> {
+        let mut held = self.watch_keys(sim)?;
+        held.retain(|(_, lock)| {
             let id = lock.transaction;
             // Those that held keys at the deadline must let go. The next demand sees to their successors.
             let is_later_try = self.may_be_a_stuck_timer(sim, id)
                 && self.reprieved.iter().all(|&(.., it)| it != id);
-            ensure!(self.is_undecidable(sim, id) || is_later_try, "shard {shard} has {lock:?}");
-        }
-        Ok(())
+            !self.is_undecidable(sim, id) && !is_later_try
+        });
+        Ok(held)
     }
 
     /// As [`Sim::run_until`], but it stops to look as each reprieve ends.
@@ -460,7 +485,7 @@ impl Demand {
         for (&shard, holdings) in self.holdings.iter_mut().filter(|it| !self.stuck.contains(it.0)) {
             match leader_and_locks_of(sim, shard) {
                 Ok((leader, mut locks)) => {
-                    self.tries.note(shard, &locks);
+                    self.tries.note(shard, &locks, &sim.setup);
                     // Only the catalog can reopen a group that the shard has parked.
                     if self.stuck.contains(&Topology::CATALOG)
                         && let Some(Work::Shard(stats)) =

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_model::status::{LockHolder, LockState};
 use ledgerline_model::{GroupId, TxnId};
+use ledgerline_protocol::Tuning;
 
-use crate::Sim;
+use crate::{Setup, Sim};
 
 /// What the polls have seen of each id.
 #[derive(Default)]
@@ -15,8 +16,17 @@ pub struct Tries {
 }
 
 impl Tries {
-    pub fn note(&mut self, shard: GroupId, locks: &[LockHolder]) {
+    pub fn note(&mut self, shard: GroupId, locks: &[LockHolder], setup: &Setup) {
         for lock in locks {
+            if waits_for_a_shrunken_room(lock, setup) {
+                let group_of = |it: &LockHolder| setup.topology.decision_group_of(it.transaction);
+                let fills_it = |it: &&LockHolder| {
+                    it.state != LockState::Waiting && group_of(it) == group_of(lock)
+                };
+                let ahead = self.queued_behind.entry(lock.transaction).or_default();
+                ahead.extend(locks.iter().filter(fills_it).map(|it| it.transaction));
+                continue;
+            }
             let partitions = lock.keys.iter().map(|(partition, _)| (shard, partition.clone()));
             self.partitions.entry(lock.transaction).or_default().extend(partitions);
             if lock.state == LockState::Waiting {
@@ -53,4 +63,12 @@ impl Tries {
                 && seen.all(|(shard, partition)| places.contains(&(*shard, partition.as_str())))
         })
     }
+}
+
+/// A decision group's share of a shard's room is listed as a key of no partition. Some runs make it so small that one
+/// branch fills it, and that is then in the way of the next as if it held a key. At its real size it is no excuse.
+fn waits_for_a_shrunken_room(lock: &LockHolder, setup: &Setup) -> bool {
+    lock.state == LockState::Waiting
+        && matches!(&lock.keys[..], [(partition, _)] if partition.is_empty())
+        && setup.tuning.replay_work < Tuning::default().replay_work
 }
