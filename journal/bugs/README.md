@@ -280,6 +280,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [power-cut-while-healing-two-losses](power-cut-while-healing-two-losses.md): A power cut needed an operator while a shard was healed from its last replica
 - [stale-shard-votes-for-a-new-group](stale-shard-votes-for-a-new-group.md): Old disks cancelled the sale of an added decision group
 - [timer-waits-for-room-beside-a-stopped-shard](timer-waits-for-room-beside-a-stopped-shard.md): The checker blamed a timer that queued behind tries for a stopped shard
+- [unfinished-refounding-stops-a-shard](unfinished-refounding-stops-a-shard.md): A hung guest, or a leader too brief to be known, stopped a shard
 - [writes-pass-the-line-for-deletes](writes-pass-the-line-for-deletes.md): Writes ended beyond the line at which deletes were refused
 - [copied-table-costs-the-feed](copied-table-costs-the-feed.md): One lost disk took commits out of the change feed and the archive's log
 - [full-moment-deletes-the-trail](full-moment-deletes-the-trail.md): A disk that was full for a moment cost the whole trail

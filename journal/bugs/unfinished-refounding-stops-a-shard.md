@@ -1,16 +1,32 @@
-# A further fault during a refounding stops the shard
+# A further fault during a refounding stopped the shard
 
-**What you would see.** A shard has lost one replica's disk, and is being rebuilt from another. A second fault comes before the copy is done, and the shard then serves nothing. No answer is wrong.
+**Fixed.** Two seeds showed it, for two reasons. No answer was wrong.
 
-**What to do.** Mend the machine whose disk hangs, if there is one. Otherwise follow [what `status` says](../../docs/recovery.md).
+## A guest's log hung
 
-**Open.** Two seeds show it. The causes are read from their traces, and neither has been tried on c05bddb9, whose runs draw differently.
+**How it showed.** In 5000002000202 of `slog`, a founder led with a guest that had lost its disk, and whose log then hung for good. The third replica came back empty. The shard served only once the hang ended.
 
-| seed | what happens | likely cause |
-|---|---|---|
-| 5000002000202 of `slog` | The founder leads with two guests. One's log hangs for good, and the other comes back empty. The shard serves as soon as the hang ends. | The hung guest still answers heartbeats, so the founder stays leader though its first entry is never replicated. The empty replica cannot rejoin without two sound peers, and nobody founds again. |
-| 861994503832 of `cold` | The guest has the founder's first entry, but no table. All three reboot, and two are emptied and put back. The shard waits for an operator, with no decision group refusing it. | The guest stays `CatchingUp`, so the two suspects get no answer from it. Why the whole one does not found again is not traced. |
+**Cause.** The guest still answered heartbeats, so the founder stayed leader though its first entry was never replicated. Until a guest has that entry its answers are not verified, so the third replica could not rejoin. And nobody founds while there is a leader.
 
-**Towards a fix.** A founder whose first entry is not replicated within a few seconds could step down, and pass over that guest, as it does for one that stalls before accepting.
+**Fix.** A founder steps down if its guests have logged nothing more for a second, its entry is not replicated, and a suspect whose disk has not stalled is reporting. It then founds again at once, and prefers that one.
+The second doubles each time, so that slow disks do not take turns for ever. A leader may step down at any moment, so no rule of the model has changed.
 
-**Expected to fail:** `a_founder_turns_to_its_other_peer_when_its_guests_log_hangs` and `a_shard_goes_on_when_its_founders_disk_is_put_back`, in `testing/sim/tests/seeds.rs`.
+To invite the third replica into the same era would be quicker, but [the model has ruled out late guests](../refounding.md#what-the-model-found).
+
+## A leader was too brief to be known
+
+**How it showed.** In 861994503832 of `cold`, the shard was left with two rebooted disks and one lost, and waited for an operator. We first blamed the guest that stayed `CatchingUp`, and wrote that no decision group refused the shard. One did.
+
+**Cause.** A group of three [speaks for a founder](laggard-speaks-for-restored-groups.md) only if no majority of it has restarted since the shard had a leader. One coordinator had restarted before the last founder, and a second after it.
+But the group asked for a leader only every 75 ms, and that founder served for 17 ms between two questions. So the two restarts added up.
+
+**Fix.** A member that has such a question open also puts it to any leader whose takeover it hears of. A leader that dies within that round trip to its follower can still be missed, and so can a brief first leader of a new shard.
+
+The first version asked those too. That one message at every cluster's start shifted the dice of every script, and eleven then failed, so it was left out. Two of those were real:
+[a race in splits](power-cut-stalls-a-split.md), and [a loss that a returning replica does not expose](unnoticed-old-majority.md#a-replica-that-does-not-know-what-it-has).
+Three were expected failures that failed in another way or not at all. The other six were not traced to their cause, and pass again, so they depend on their dice.
+
+## Tests
+
+Each seed failed with both fixes switched off, and passed with only its own. They are in `regressions.txt`.
+The scripts are `refounding::so_does_one_whose_guest_stalls_once_it_leads` and `refounding::nor_does_one_before_a_brief_leader`, and the planted mistakes `founder-waits-for-a-hung-guest` and `brief-leader-is-not-asked`.

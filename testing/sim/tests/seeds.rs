@@ -37,25 +37,6 @@ fn seeds_that_once_failed_pass() {
     regressions().iter().for_each(|(&story, seeds)| assert_all_pass(seeds, &[story]));
 }
 
-// Known issue: unfinished-refounding-stops-a-shard
-#[test]
-#[should_panic(expected = "shard 2 waits for an operator, though no decision group has cause")]
-fn a_shard_goes_on_when_its_founders_disk_is_put_back() {
-    assert_all_pass(&[861_994_503_832], &[Story::Cold]);
-}
-
-// Known issue: unfinished-refounding-stops-a-shard
-#[test]
-#[should_panic(expected = "no new transaction has committed")]
-fn a_founder_turns_to_its_other_peer_when_its_guests_log_hangs() {
-    assert_all_pass(&[5_000_002_000_202], &[Story::Slog]);
-}
-
-#[test]
-fn that_seed_passes_in_the_other_routine_stories() {
-    assert_all_pass(&[5_000_002_000_202], &[Story::Storm, Story::Limits, Story::Cold]);
-}
-
 #[test]
 fn a_replica_that_has_caught_up_is_not_displaced_by_its_own_past() {
     assert_all_pass(&[648_428_401_051], &[Story::Storm]);

@@ -1,6 +1,6 @@
 //! Answers the shards' [questions](super::questions): what became of an attempt, and what a new leader has missed.
 
-use ledgerline_model::{GroupId, NodeId};
+use ledgerline_model::{GroupId, NodeId, Term};
 use ledgerline_protocol::closing::AboutClosing;
 use ledgerline_protocol::{
     Extent, Fence, Finish, Inquiry, KnownLeader, PageSize, ToCoordinator, ToShard, TxnKey, probe,
@@ -66,6 +66,10 @@ impl DecisionReplica {
 
     /// Any replica that has applied the fence can answer it.
     fn handle_fence(&mut self, from: NodeId, fence: Fence, shared: &mut Shared) {
+        // A shard that is only just forming can wait for the regular question.
+        if matches!(fence.size, PageSize::Small | PageSize::Full) && fence.leader.term > Term(1) {
+            self.observe(Evidence::Takeover(fence.shard, fence.leader.node), shared);
+        }
         let is_glance = fence.size == PageSize::Glance;
         let is_for_it =
             !matches!(fence.size, PageSize::Reopened(_)) || self.decision_leader.is_some();

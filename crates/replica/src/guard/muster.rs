@@ -22,6 +22,8 @@ const FRESH_TICKS: u64 = 20;
 const COURTESY_TICKS: u64 = 40;
 /// And this much if those who report should manage without a founder, or while one of them is at work.
 const GRACE_TICKS: u64 = 80;
+/// A founder that leads waits this long for its guests to log anything more, and twice as long each further time.
+const GUESTS_TICKS: u64 = 40;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
@@ -59,6 +61,10 @@ pub struct Muster {
     heard: [Option<Heard>; Membership::MOST],
     /// By member: whether a bid has been given up for its stalled disk.
     passed_over: [bool; Membership::MOST],
+    /// How far the guests of this founder have logged, and for how many ticks that has been so.
+    fetched: (u64, u64),
+    /// How often it has stepped down for them.
+    retreats: u32,
 }
 
 impl Report {
@@ -132,6 +138,17 @@ impl Muster {
         has_others
     }
 
+    /// To be asked once in a tick, while a founder leads and its entry is not replicated: whether it should begin again.
+    /// A guest whose log hangs still answers heartbeats, and is too little for a suspect to rejoin by.
+    pub fn retreats(&mut self, fetched: u64) -> bool {
+        let ticks = if fetched == self.fetched.0 { self.fetched.1 + 1 } else { 0 };
+        let is_due = ticks >= GUESTS_TICKS.saturating_mul(2u64.saturating_pow(self.retreats))
+            && self.reports().any(|(.., it)| it.is_suspect && !it.is_stalled);
+        self.fetched = (fetched, if is_due { 0 } else { ticks });
+        self.retreats += u32::from(is_due);
+        is_due
+    }
+
     /// To be asked once in a tick: whether this replica should now set out to be the founder.
     pub fn is_called(&mut self, me: Member, own: Report, size: usize) -> bool {
         let wait = self.wait(me, own, size);
@@ -142,6 +159,7 @@ impl Muster {
     /// The others hold back for a while.
     pub fn begin_founding(&mut self) {
         (self.founding_ticks, self.eligible_ticks) = (GRACE_TICKS, 0);
+        self.fetched = Default::default();
     }
 
     pub fn end_founding(&mut self) {
@@ -217,6 +235,19 @@ mod tests {
         assert_eq!(wait(sound(4), &[rebooted(5), Report { is_lost: true, ..rebooted(0) }]), None);
         assert_eq!(wait(Report { is_lost: true, ..rebooted(5) }, &[sound(4)]), None);
         assert_eq!(wait(Report { is_whole: false, ..sound(5) }, &[rebooted(4)]), None);
+    }
+
+    #[test]
+    fn a_founder_retreats_ever_later_and_only_from_guests_that_stand_still_beside_a_suspect() {
+        let retreats = |third: Report, fetched: fn(u64) -> u64| {
+            let mut muster = Muster::default();
+            muster.hear(Member(2), 1, third);
+            Vec::from_iter((1..=8 * GUESTS_TICKS).filter(|&it| muster.retreats(fetched(it))))
+        };
+        assert_eq!(retreats(rebooted(0), |_| 0), [1, 3, 7].map(|it| it * GUESTS_TICKS));
+        assert_eq!(retreats(rebooted(0), |tick| tick / 10), [0; 0]);
+        assert_eq!(retreats(Report { is_stalled: true, ..rebooted(0) }, |_| 0), [0; 0]);
+        assert_eq!(retreats(sound(0), |_| 0), [0; 0]);
     }
 
     #[test]

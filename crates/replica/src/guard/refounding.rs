@@ -171,7 +171,9 @@ impl Guard {
     }
 
     pub(super) fn tick_muster(&mut self, step: &mut Step) {
-        if !self.may(Act::Refound, step.view) {
+        if self.awaits_its_guests(step.view) {
+            return self.tick_as_founder(step);
+        } else if !self.may(Act::Refound, step.view) {
             (self.refounding.muster, self.refounding.bid) = Default::default();
             return;
         }
@@ -183,6 +185,24 @@ impl Guard {
         self.reconsider(own, step);
         self.invite(step);
         step.resume_with(Rest::FoundIfFollowed);
+    }
+
+    /// It leads as a founder, and its entry is not yet replicated.
+    fn awaits_its_guests(&self, view: &View) -> bool {
+        let (raft, era) = (view.raft(), self.refounding.accepted.0);
+        view.is_leader()
+            && era > 0
+            && raft.term() == era + 1
+            && raft.store().position_of(raft.log().committed()).term < raft.term()
+    }
+
+    fn tick_as_founder(&mut self, step: &mut Step) {
+        let (muster, view) = (&mut self.refounding.muster, step.view);
+        muster.tick(false);
+        if muster.retreats(view.peers().map(|it| view.raft().matched(it)).sum()) {
+            probe!("a founder steps down, since its guest logs nothing");
+            step.act(Action::StepDown);
+        }
     }
 
     pub(super) fn hear_report(&mut self, from: Member, report: Report, step: &mut Step) {

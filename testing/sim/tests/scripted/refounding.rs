@@ -5,7 +5,7 @@ use ledgerline_model::status::{Standing, Work};
 use ledgerline_model::{GroupId, NodeId, Term};
 use ledgerline_protocol::Admin;
 use ledgerline_sim::cluster::{Cluster, platter::Directory};
-use ledgerline_sim::{Time, clients::ops, ms};
+use ledgerline_sim::{Time, clients::ops, ms, probes};
 use ledgerline_storage::{Lane, directory::OVERRULED};
 
 use crate::{C0, C1, C2, LOST_TRACK, SEATS, Script};
@@ -106,6 +106,36 @@ fn a_founder_whose_guest_stalls_invites_another() -> Result<()> {
     script.until(script.now() + ms(1_500), "it serves", |it| it.cluster.leader(SHARD).is_some())?;
     script.finds_sold(&["1"])?;
     script.finish()
+}
+
+/// B's log hangs between its acceptance and A's entry. It still answers heartbeats, and C cannot rejoin by its word.
+#[test]
+fn so_does_one_whose_guest_stalls_once_it_leads() -> Result<()> {
+    for is_empty in [true, false] {
+        let mut script = Script::new();
+        script.cluster.cut_power(C);
+        script.sell_seat("1")?;
+        script.reboot_on(B, Directory::default());
+        script.hold(|_, message| message.contains("Invite"));
+        script.until(script.now() + ms(4_000), "it invites", |it| !it.cluster.held.is_empty())?;
+        if is_empty {
+            script.cluster.swap_files(C, SHARD, Directory::default());
+        }
+        script.cluster.start(C);
+        script.run_for(ms(100));
+        script.release();
+        script.hold(|link, it| link == (A, B) && it.contains("term: 1000001"));
+        script.until(script.now() + ms(500), "it founds", |it| !it.cluster.held.is_empty())?;
+        script.cluster.stall(B, &[Lane::Log]);
+        script.release();
+        script.until(script.now() + ms(4_500), "it serves", |it| {
+            it.cluster.leader(SHARD).is_some()
+        })?;
+        probes::demand("a founder steps down, since its guest logs nothing")?;
+        script.finds_sold(&["1"])?;
+        script.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -324,6 +354,30 @@ fn restarts_of_coordinators_that_the_shards_leader_has_outlasted_do_not_count() 
     [B, C0].into_iter().for_each(|node| script.power_cycle(node));
     script.sell_seat("1")?;
     script.finish()
+}
+
+/// The shard has a leader only for a moment between two restarts, at any distance from the coordinators' regular questions.
+#[test]
+fn nor_does_one_before_a_brief_leader() -> Result<()> {
+    for delay in (0..75).step_by(15) {
+        let mut script = Script::new();
+        script.sell_seat("1")?;
+        SEATS.into_iter().for_each(|node| script.cluster.crash(node));
+        script.restart(&[C2]);
+        script.run_for(ms(1_500 + delay));
+        SEATS.into_iter().for_each(|node| script.cluster.start(node));
+        script.hold(|_, it| it.is_page());
+        script
+            .until(script.now() + ms(2_000), "it takes over", |it| !it.cluster.held.is_empty())?;
+        script.release();
+        script.run_for(ms(5));
+        script.cluster.crash(A);
+        [B, C].into_iter().for_each(|node| script.power_cycle(node));
+        script.restart(&[C1]);
+        script.sell_seat("2").with_context(|| format!("after {delay} ms"))?;
+        script.finish()?;
+    }
+    Ok(())
 }
 
 /// The decision leader keeps its term, so the reboots are tried at every distance from its next announcement.

@@ -22,6 +22,8 @@ pub enum Evidence {
     Time,
     /// A shard is about to be told [whether the group has known a leader of it](super::Clearance::has_known_a_leader_of).
     Glance,
+    /// That node is taking the shard over.
+    Takeover(GroupId, NodeId),
 
     /// The leader of that term, perhaps this replica, says that it serves.
     Serves(Term),

@@ -118,6 +118,7 @@ impl Clearance {
             Evidence::TurnEnds => self.end_turn(view, out),
             Evidence::Time => self.watch_for_restarts(view, out),
             Evidence::Glance => self.watch.note_restarts(self.roll_call.as_ref(), view, out),
+            Evidence::Takeover(shard, leader) => self.ask_a_new_leader(shard, leader, view, out),
             Evidence::Serves(term) => self.note_service(term, view, out),
             // A leader that it does not follow may be on old disks, and this replica on the newer ones.
             Evidence::Halted(leader, halt) => {

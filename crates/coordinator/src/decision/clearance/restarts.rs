@@ -12,8 +12,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledgerline_model::{GroupId, Quorums, Term};
-use ledgerline_protocol::{Every, FeedOffset, KnownLeader, Nonce};
+use ledgerline_model::{GroupId, NodeId, Quorums, Term};
+use ledgerline_protocol::{Every, FeedOffset, KnownLeader, Nonce, ToShard};
 
 use super::roll_call::RollCall;
 use super::{Action, Actions, Clearance, Trust, View};
@@ -66,6 +66,19 @@ impl Clearance {
         }
     }
 
+    /// It could otherwise come and go between two questions, and leave its shard without a group that has known it.
+    pub(super) fn ask_a_new_leader(
+        &self,
+        shard: GroupId,
+        leader: NodeId,
+        view: &View,
+        out: &mut Actions,
+    ) {
+        if let Some(nonce) = self.watch.question_for(shard, self.roll_call.as_ref(), view) {
+            out.send(leader, ToShard::RollCall(view.replica.group(), nonce));
+        }
+    }
+
     /// Whether it looks for restarts only when a leader says that it serves. The restarts may have ended those.
     fn awaits_announcements(&self, view: &View) -> bool {
         let has_lost_its_leader =
@@ -101,8 +114,7 @@ impl Watch {
         self.served = Some(self.question);
     }
 
-    /// The shards' leaders are asked to speak again, so that restarts do not add up over time. Each keeps
-    /// only one question from this replica, so a roll call goes first.
+    /// The shards' leaders are asked to speak again, so that restarts do not add up over time.
     fn ask_who_has_outlasted_them(
         &self,
         roll_call: Option<&RollCall>,
@@ -110,9 +122,7 @@ impl Watch {
         out: &mut Actions,
     ) {
         for shard in view.topology().shards() {
-            if let Some(nonce) = self.question_for(shard.id, view.feed_end(shard.id))
-                && roll_call.is_none_or(|it| !it.is_asking(shard.id))
-            {
+            if let Some(nonce) = self.question_for(shard.id, roll_call, view) {
                 out.push(Action::AskLeader(shard.id, nonce));
             }
         }
@@ -136,9 +146,17 @@ impl Watch {
         true
     }
 
-    /// `None` once the shard has answered with a place that the feed has reached.
-    fn question_for(&self, shard: GroupId, feed_end: FeedOffset) -> Option<Nonce> {
-        self.nonce.filter(|_| self.last_answered(shard, feed_end) != Some(self.question))
+    /// `None` once the shard has answered with a place that the feed has reached. It keeps only one question from
+    /// this replica, so a roll call goes first.
+    fn question_for(
+        &self,
+        shard: GroupId,
+        roll_call: Option<&RollCall>,
+        view: &View,
+    ) -> Option<Nonce> {
+        let is_due = self.last_answered(shard, view.feed_end(shard)) != Some(self.question)
+            && roll_call.is_none_or(|it| !it.is_asking(shard));
+        self.nonce.filter(|_| is_due)
     }
 
     pub fn note_answer(&mut self, shard: GroupId, nonce: Nonce, reached: FeedOffset) {
