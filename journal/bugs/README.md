@@ -213,6 +213,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [both-twins-exit](both-twins-exit.md): Both machines that ran one coordinator exited
 - [broken-pin-is-renewed](broken-pin-is-renewed.md): A broken pin was renewed
 - [carts-never-lapse-without-a-zone](carts-never-lapse-without-a-zone.md): No cart lapsed while a zone was lost
+- [catalog-stays-away-while-healing](catalog-stays-away-while-healing.md): The catalog did not go home while a member was missing
 - [catalogs-vouch-is-forgotten](catalogs-vouch-is-forgotten.md): A vouch for the catalog was forgotten
 - [chart-runs-removed-hosts](chart-runs-removed-hosts.md): The chart ran removed hosts
 - [checks-make-an-undone-line-too-long](checks-make-an-undone-line-too-long.md): Checks made an undone line too long

@@ -335,7 +335,7 @@ impl Coordinator {
         waiting.map(|it| it.replica.group())
     }
 
-    /// Whether this node leads the catalog, and has silent members yet to replace. A successor would wait for them afresh.
+    /// Whether this node leads the catalog, and a successor would put off the replacing of silent members.
     pub fn is_healing(&self) -> bool {
         self.catalog.as_ref().is_some_and(|it| it.is_healing(&self.shared))
     }

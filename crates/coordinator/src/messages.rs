@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::ClusterVersion};
 use ledgerline_protocol::{
-    CatalogsCall, CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce,
+    Absence, CatalogsCall, CensusRound, HeirReport, Inquiry, LayoutMark, Leader, NodeReport, Nonce,
     ORPHANS_AT_ONCE, Recollection, Request, RequestId, Resolves, Response, ToCoordinator, ToShard,
 };
 use ledgerline_protocol::{closing::AboutClosing, growth::AboutGrowth};
@@ -237,6 +237,13 @@ impl Coordinator {
     pub fn handle_room(&mut self, from: NodeId, round: CensusRound, bytes: u64) {
         if let Some(census) = self.catalog.as_mut().and_then(Catalog::census) {
             census.rooms.note_room(from, round, bytes);
+        }
+    }
+
+    pub fn handle_absences(&mut self, from: NodeId, absences: Vec<Absence>) {
+        if let Some(catalog) = self.catalog.as_mut().filter(|it| it.replica.leader() == Some(from))
+        {
+            catalog.absences.note(absences, self.shared.clock.now);
         }
     }
 

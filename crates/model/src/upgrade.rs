@@ -68,6 +68,8 @@ impl ClusterVersion {
     pub const HOMES: Self = Self(18);
     /// A follower tells its leader how much its node leads, and how idle its machine is.
     pub const FOLLOWERS_LOADS: Self = Self(18);
+    /// The catalog's leader tells its followers which members are due to be replaced.
+    pub const SHARED_ABSENCES: Self = Self(18);
     /// A split or merge [notes](crate::layout::Succession::has_no_loss) that its parents had no loss on record.
     pub const LOSSLESS_PARENTS: Self = Self(18);
     /// The layout may limit how many of the coordinators' disks are old, and replicas tell each other the limit.

@@ -113,6 +113,9 @@ impl Node {
             (Census(AboutCensus::Room(round, bytes)), Role::Coordinator(it)) => {
                 it.handle_room(from, round, bytes);
             }
+            (Census(AboutCensus::Overdue(absences)), Role::Coordinator(it)) => {
+                it.handle_absences(from, absences);
+            }
             (Census(AboutCensus::RollCall(call)), role) if self.topology.is_coordinator(from) => {
                 if let (Role::Coordinator(it), true) =
                     (&mut *role, self.catalogs_term.is_news(call))

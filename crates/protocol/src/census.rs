@@ -25,6 +25,18 @@ pub enum AboutCensus {
     /// From a leader whose log may be old. It and its answer need cluster version 18.
     RollCall(CatalogsCall),
     Present(CatalogsCall, Box<Recollection>),
+    /// From the catalog's leader to its followers, so that a successor need not wait for these again. It needs cluster version 18.
+    Overdue(Vec<Absence>),
+}
+
+/// A member that has been silent for long enough to be replaced.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Absence {
+    pub group: GroupId,
+    pub member: u8,
+    pub tenure: Timestamp,
+    /// Of the census.
+    pub rounds: u32,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

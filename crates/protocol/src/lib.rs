@@ -44,8 +44,8 @@ pub mod work;
 
 pub use calendar::DateQuestion;
 pub use census::{
-    AboutCensus, CatalogsCall, CensusRound, Condition, LaterLayout, NodeReport, Recollection,
-    ReplicaReport,
+    AboutCensus, Absence, CatalogsCall, CensusRound, Condition, LaterLayout, NodeReport,
+    Recollection, ReplicaReport,
 };
 pub use feed::{Commit, Extent, FeedOffset, Fence, KnownLeader, Page, PageSize, WritesHash};
 pub use frame::{FrameWriter, send_reply};

@@ -2,14 +2,14 @@
 //!
 //! The nodes take turns, so that no round is a burst. One whose last report shows trouble is asked in every round.
 //! Rounds are counted rather than timed, so that a leader that was stalled blames nobody for it. A new leader
-//! begins afresh, and takes nobody for silent before it has asked.
+//! takes nobody for silent before it has asked, and begins afresh but for the `absences` that are overdue.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use ledgerline_model::{ByGroup, ByNode, Group, NodeId, Timestamp, Topology, layout::Zones};
 use ledgerline_protocol::{
-    AboutCensus, CensusRound, Condition, Every, Message, Moment, NodeReport, Nonce, Outbox,
-    ReplicaReport,
+    AboutCensus, Absence, CensusRound, Condition, Every, Message, Moment, NodeReport, Nonce,
+    Outbox, ReplicaReport,
 };
 
 use super::rooms::Rooms;
@@ -28,6 +28,8 @@ pub struct Census {
     nodes: ByNode<Answered>,
     /// By member: its holder's tenure, and the last round with any sign of that replica, or else the first to ask.
     sightings: ByGroup<Vec<(Timestamp, u64)>>,
+    /// What the previous leader had counted, of the members that have given no sign since.
+    earlier: Vec<Absence>,
     /// For how many rounds each node has been leaving.
     leaving_rounds: ByNode<u32>,
     /// What the last round said was pinned. All nodes hear of a change at once.
@@ -46,18 +48,19 @@ struct Answered {
 
 impl Default for Census {
     fn default() -> Self {
-        Self::new(Nonce { life: 0, term: Default::default(), unix_ms: 0 })
+        Self::new(Nonce { life: 0, term: Default::default(), unix_ms: 0 }, Vec::new())
     }
 }
 
 impl Census {
-    pub fn new(nonce: Nonce) -> Self {
+    pub fn new(nonce: Nonce, earlier: Vec<Absence>) -> Self {
         let round = CensusRound { nonce, number: 0 };
         Self {
             rounds: Every::new(ROUND),
             round,
             nodes: ByNode::default(),
             sightings: ByGroup::default(),
+            earlier,
             leaving_rounds: ByNode::default(),
             pin: None,
             rooms: Rooms::new(round),
@@ -135,9 +138,11 @@ impl Census {
             // A newcomer that cannot reach the others would otherwise keep its place for ever.
             let has_joined = replica.condition > Condition::Suspect
                 || group.tenure_of(from).is_some_and(|it| !it.is_new);
-            for (holder, sighting) in group.members.iter().zip(&mut self.sightings[group.id]) {
+            let sightings = group.members.iter().zip(&mut self.sightings[group.id]);
+            for (member, (holder, sighting)) in (0..).zip(sightings) {
                 if *holder == from && has_joined || replica.hears.contains(holder) {
                     sighting.1 = sighting.1.max(round.number);
+                    self.earlier.retain(|it| (it.group, it.member) != (group.id, member));
                 }
             }
             true
@@ -180,9 +185,34 @@ impl Census {
 
     /// For how long neither this node nor any other member has heard from its replica. Up to a second is usual.
     pub fn absence(&self, group: &Group, member: usize) -> Duration {
-        let sighting = self.sightings[group.id].get(member);
-        let sighting = sighting.filter(|it| it.0 == group.tenure(member).since);
-        sighting.map_or(Duration::ZERO, |it| self.since(it.1))
+        ROUND.saturating_mul(self.rounds_absent(group, member))
+    }
+
+    /// All that have lasted so long.
+    pub fn absences_of(&self, least: Duration, topology: &Topology) -> Vec<Absence> {
+        let members = topology
+            .groups()
+            .iter()
+            .flat_map(|group| (0..group.members.len()).map(move |it| (group, it)));
+        let absent = members.filter(|&(group, member)| self.absence(group, member) >= least);
+        let absence = |(group, member): (&Group, usize)| Absence {
+            group: group.id,
+            member: member as u8,
+            tenure: group.tenure(member).since,
+            rounds: self.rounds_absent(group, member),
+        };
+        absent.map(absence).collect()
+    }
+
+    fn rounds_absent(&self, group: &Group, member: usize) -> u32 {
+        let tenure = group.tenure(member).since;
+        let sighting = self.sightings[group.id].get(member).filter(|it| it.0 == tenure);
+        let own = sighting.map_or(0, |it| self.round.number - it.1);
+        let is_of_it = |it: &&Absence| {
+            (it.group, usize::from(it.member), it.tenure) == (group.id, member, tenure)
+        };
+        let earlier = self.earlier.iter().find(is_of_it).map_or(0, |it| it.rounds);
+        u32::try_from(own).unwrap_or(u32::MAX).saturating_add(earlier)
     }
 
     pub fn leaving_for(&self, node: NodeId) -> Duration {

@@ -65,7 +65,8 @@ impl Catalog {
                     let confirmation = (!self.replica.is_in_use())
                         .then(|| Confirmation::new(shared.nonce(term), &shared.topology));
                     let closer = Closer::new(&self.closings, self.replica.is_in_use());
-                    let census = Census::new(shared.nonce(term));
+                    let census =
+                        Census::new(shared.nonce(term), self.absences.take(shared.clock.now));
                     self.reign = Some(Reign {
                         term,
                         fences,

@@ -6,6 +6,7 @@
 //! So a read can tell whether a leader has every commit in its snapshot, and nobody need ask the
 //! shard's followers.
 
+mod absences;
 mod accord;
 pub mod calendar;
 pub mod census;
@@ -79,6 +80,7 @@ pub struct Catalog {
     unlisted: revocations::Unlisted,
     believed: opening::Believed,
     reign: Option<Reign>,
+    pub absences: absences::Absences,
     pub withheld: withheld::Withheld,
     pub endorser: endorser::Endorser,
     timestamps: u64,
@@ -194,6 +196,7 @@ impl Catalog {
             unlisted: <_>::default(),
             believed: <_>::default(),
             reign: None,
+            absences: <_>::default(),
             withheld: <_>::default(),
             endorser: <_>::default(),
             timestamps: 0,
@@ -312,11 +315,6 @@ impl Catalog {
         }
     }
 
-    pub fn is_healing(&self, shared: &Shared) -> bool {
-        let (topology, after) = (&shared.topology, shared.tuning.replace_after);
-        self.reign.as_ref().is_some_and(|it| planner::has_repairs_due(topology, &it.census, after))
-    }
-
     pub fn turn(&mut self, shared: &mut Shared) -> Result<(), Fault> {
         self.follow_log(shared);
         self.withheld.release(&mut self.replica, shared);
@@ -324,7 +322,10 @@ impl Catalog {
         if let Some(Reign { census, is_plan_due, .. }) = &mut self.reign {
             let unix_s = self.calendar.latest().unwrap_or_default().unix_s;
             let pin = self.pins.oldest(pins::elapsed_second(unix_s, shared));
-            *is_plan_due |= census.turn(&shared.topology, pin, shared.clock.now, &mut shared.out);
+            if census.turn(&shared.topology, pin, shared.clock.now, &mut shared.out) {
+                *is_plan_due = true;
+                absences::share(census, shared);
+            }
         }
         self.mark_date(shared);
         self.tend_closings(shared);

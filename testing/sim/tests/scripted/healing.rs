@@ -271,3 +271,23 @@ fn a_repair_that_is_due_does_not_wait_again_because_the_catalog_is_handed_back()
     })?;
     script.finish()
 }
+
+/// The spare comes just as the catalog's leader fails.
+#[test]
+fn nor_because_its_leader_has_failed_but_a_member_that_has_returned_stays() -> Result<()> {
+    for returns in [false, true] {
+        let mut script = Script::with_idle_nodes(1, 0);
+        let spare = script.setup.topology.spares().next().context(LOST_TRACK)?;
+        [SEATS[0], spare].into_iter().for_each(|node| script.cluster.crash(node));
+        script.run_for(ms(35_000));
+        script.cluster.crash(C0);
+        script.cluster.start(spare);
+        if returns {
+            script.cluster.start(SEATS[0]);
+        }
+        script.run_for(ms(6_000));
+        ensure!(script.cluster.topology.is_idle(spare) == returns, "it has returned: {returns}");
+        script.finish()?;
+    }
+    Ok(())
+}

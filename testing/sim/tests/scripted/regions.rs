@@ -189,3 +189,18 @@ fn a_planned_move_does_not_wait_for_leaders_that_were_outdone_before_it() -> Res
     script.wait(GATHERING, |sim| gathered(&mut sim.cluster, None))?;
     script.finish()
 }
+
+/// No spare can take the far region's members, so their repairs stay due.
+#[test]
+fn the_catalog_moves_with_the_rest_while_a_region_is_missing() -> Result<()> {
+    let mut script = Script::at_home(6, USUAL)?;
+    Loss::Kill.strike(&mut script.cluster, "west");
+    script.run_for(ms(33_000));
+    script.cluster.ask(C0, new_homes(&["mid", "east"]));
+    script.wait(ms(1_000), |sim| {
+        ensure!(sim.cluster.topology.layout().homes[0] == "mid", "the homes are unchanged");
+        Ok(())
+    })?;
+    script.wait(GATHERING, |sim| gathered(&mut sim.cluster, Some("west")))?;
+    script.finish()
+}
