@@ -1,3 +1,6 @@
+use ledgerline_model::Membership;
+
+use super::round::PATIENCE_TICKS;
 use super::*;
 
 fn worth(worth: Worth) -> Answer {
