@@ -9,4 +9,8 @@ Once, a cut just after the handover killed a node of the old shard, and the spli
 
 **Fix.** The catalog [begins again with new heirs](../a-smaller-failure-is-never-worse.md#splits-and-merges), and notes at the handover that the parents have no loss on record. Without enough spares that answer, the change still waits for the machine or a new host.
 
-**Tests.** `cut_splits`, the planted bugs `stuck-heir-is-kept` and `parents-loss-is-passed-over`, and [`power-cut-stalls-a-split.py`](../../testing/defects/power-cut-stalls-a-split.py).
+**A race was left.** The heirs' seals outlast the cut. If they reported before the catalog's new leader had given that try up, it handed over though the parent had two rebooted replicas and a dead one.
+No lack of losses could be noted then, and a parent is never refounded afterwards, so the split never ended. An unrelated change of timing showed it. The catalog now hands over only while its census shows that each parent could elect a leader.
+Otherwise the try runs out, which is an abort before the decision.
+
+**Tests.** `cut_splits`, the planted bugs `stuck-heir-is-kept`, `leaderless-parent-is-handed-over` and `parents-loss-is-passed-over`, and [`power-cut-stalls-a-split.py`](../../testing/defects/power-cut-stalls-a-split.py).

@@ -139,7 +139,11 @@ impl Successions {
             {
                 Stage::Sealing(version)
             }
-            Stage::Sealing(layout) if all_say(HeirReport::Sealed(seals(layout))) => {
+            // Seals outlast a power cut. A parent that it has left without voters can be refounded only before the handover.
+            Stage::Sealing(layout)
+                if all_say(HeirReport::Sealed(seals(layout)))
+                    && parents.iter().all(|&it| can_elect(topology.group(it), view)) =>
+            {
                 Stage::Committed(version)
             }
             Stage::Sealing(_) if tried_for >= patience => {
@@ -165,10 +169,14 @@ fn sound_members(group: &Group, view: View) -> usize {
 
 /// One that has never voted is still being bootstrapped, and its silent members are moved.
 fn is_stuck(heir: &Group, stage: Stage, view: View) -> bool {
-    let reports = heir.members.into_iter().filter_map(|node| view.census.replica(heir, node));
-    let voters = reports.clone().filter(|it| it.condition > Condition::Suspect);
-    (stage != Stage::Forming || { reports }.any(|it| it.term > Term::default()))
-        && !heir.members.quorums().elects(voters.count())
+    let mut reports = heir.members.into_iter().filter_map(|node| view.census.replica(heir, node));
+    (stage != Stage::Forming || reports.any(|it| it.term > Term::default()))
+        && !can_elect(heir, view)
+}
+
+fn can_elect(group: &Group, view: View) -> bool {
+    let reports = group.members.into_iter().filter_map(|node| view.census.replica(group, node));
+    group.members.quorums().elects(reports.filter(|it| it.condition > Condition::Suspect).count())
 }
 
 /// By the word of a sound majority, in the term of the leader that has sealed it, and since that leader serves.

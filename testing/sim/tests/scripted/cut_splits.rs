@@ -75,6 +75,26 @@ fn a_split_ends_whichever_shard_loses_a_machine_at_whichever_stage() -> Result<(
     Ok(())
 }
 
+/// The heirs have the seal when the power fails, and the catalog's new leader hears that before the parent is refounded.
+#[test]
+fn a_parent_that_needs_a_founder_is_not_handed_over() -> Result<()> {
+    let mut script = Script::wide_and_ready_to_split(6, 8)?;
+    script.hold(|_, it| it.contains("Report(Sealed("));
+    script.ask_to_replace(&[PARENT], false);
+    script.until(script.now() + ms(15_000), "it is sealed", |it| !it.cluster.held.is_empty())?;
+    script.run_for(ms(100));
+    let [dead, rebooted, _] = script.cluster.topology.group(PARENT).members.three();
+    script.cluster.cut_power(dead);
+    script.power_cycle(rebooted);
+    script.lose_held();
+    script.hold(|_, it| it.is_recollection());
+    script.cluster.crash(C0);
+    script.cluster.start(C0);
+    script.run_for(ms(900));
+    script.release();
+    script.ends_the_change_of(PARENT)
+}
+
 #[test]
 fn so_does_a_merge() -> Result<()> {
     let mut script = Script::wide_and_ready_to_split(12, 8)?;
