@@ -42,3 +42,10 @@ Expected to fail: `power_cuts::half_of_the_disks_and_the_stores_may_be_old_while
 
 **A commit that nobody was told of** can be read, or reach the change feed, in the moment before its count is logged. To prevent that, keys would have to stay held for one more replicated write.
 Expected to fail, for a read: `tallies::no_read_shows_a_sale_before_its_tally`.
+
+### A replica that does not know what it has
+
+Half or more of the coordinators and two of a shard's replicas go back, and the third replica is off. When that returns, [the shard stops with two histories](twelve-wait-for-a-dead-machine.md), but only if it had recorded that its later entries were replicated.
+Otherwise they look like any dead leader's last entries, and are replaced. The sale in them is then gone in silence. That takes a sale in the last moments before the machine stopped, and none between the copies and then.
+To stop for every such entry would stop a shard after most power cuts. The replica would have to hold its commits against the feeds, which is also what [a needless stop](needless-two-histories.md) calls for.
+Expected to fail: `power_cuts::so_does_one_that_has_the_sale_only_at_the_end_of_its_log`.

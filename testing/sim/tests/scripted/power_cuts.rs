@@ -284,6 +284,33 @@ fn a_coordinator_that_has_run_on_knows_no_better_but_the_last_replica_does() -> 
     Ok(())
 }
 
+/// The shard's leader has logged the sale, but has heard from no follower since. Every other disk goes back to before it.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "seat 1 has been sold")]
+fn so_does_one_that_has_the_sale_only_at_the_end_of_its_log() {
+    let mut script = Script::with_groups_of(6, 0);
+    let topology = script.setup.topology.clone();
+    let [leader, followers @ ..] = seats_of(&topology).members.three();
+    script.sell_seat("0").unwrap();
+    script.run_for(ms(500));
+    let others = Vec::from_iter(topology.nodes().filter(|&it| it != leader));
+    let backups = Vec::from_iter(others.iter().map(|&it| (it, script.cluster.back_up_disk(it))));
+    script.cut(&[leader], &followers);
+    script.commit_unlogged(C0, vec![ops::take("block", "1", "ann")]).unwrap();
+    script.run_for(ms(300));
+    script.cluster.has_lost_data = true;
+    script.cut_all_power();
+    backups.into_iter().for_each(|(node, it)| script.cluster.put_disk_back(node, it));
+    script.cluster.network.heal();
+    script.start_all_but(&[leader]);
+    script.run_for(ms(5_000));
+    topology.groups().iter().for_each(|it| script.expect_exposure(&it.members, it.id));
+    script.cluster.start(leader);
+    script.run_for(ms(5_000));
+    script.sells_no_seat("1").unwrap();
+}
+
 /// It is cut off before the sale too, but only after it has seen the group go beyond the copies.
 #[test]
 fn a_coordinator_that_has_run_on_and_knows_better_stops_old_disks() -> Result<()> {
