@@ -123,3 +123,11 @@ This only adds demands. It was written by an independent check of the backfill.
 
 **Another independent check** read it (`9b50019e`), and found it stricter. No limit changed, and run 24 skips only the new fault.
 The fault removes each host in good order, so it does not cover hosts that die faster than the feed is copied.
+
+## Claims, twelve coordinators, zones, TLS and upgrades
+
+The clients of `claims.go` run beside the old ones in every run, and add about 300 transactions a second. With `CHANGE`, half of the carts also claim seats. They draw nothing from the faults' seed.
+The other additions need their own settings, and no limit of time changed. `trapOfFive` became `trap`, which chooses the same nodes of five.
+
+**One check accepts more, and has had no review yet.** In the first rolling upgrade, one commit of 260,500 calls got 429, "this node is leaving", because SIGTERM came while its body was arriving. `answers` knew no 429.
+The documents have it: "send it again", and it changed nothing. `answers` now accepts a 429 only from a node that is obeying SIGTERM at that time, and demands that an id which was only ever turned away so has not committed. A planted violation shows each half.

@@ -30,8 +30,14 @@ func (w *Workload) cart() {
 		pay(name+"-till", name, price), doc("delete", name, "order", nil, nil), add(held, "n", -1)}
 	due := now() + millis(life-1) // The date in an id is rounded down to a millisecond.
 	// The till may overdraw, so that nothing but the timer's own rules would stop a second firing.
-	if !w.commit("cart", name, Request{Ops: []Op{open(name, true), open(name+"-till", true), pay(name, name+"-till", price),
-		put(name, "seat", name, absent), doc("put", name, "order", off, absent), add(held, "n", 1), lapse}}).committed() {
+	ops := []Op{open(name, true), open(name+"-till", true), pay(name, name+"-till", price),
+		put(name, "seat", name, absent), doc("put", name, "order", off, absent), add(held, "n", 1), lapse}
+	if w.claiming.Load() && rand.N(2) == 0 {
+		seats := claimOf(cartHall(w.hall.Load()), 1+rand.N(4), name)
+		seats.ReleaseIn = len(ops)
+		ops = append([]Op{seats}, ops...)
+	}
+	if !w.commit("cart", name, Request{Ops: ops}).committed() {
 		return
 	}
 	w.carts.Store(name, true)

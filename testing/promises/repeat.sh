@@ -1,8 +1,8 @@
 #!/bin/bash
-# repeat.sh LEDGERLINE quick|grow|change|full|peak: the repeat check of promises.md. It goes on after a failure, and ends with each run's verdict.
+# repeat.sh LEDGERLINE quick|grow|change|full|peak|twelve: the repeat check of promises.md. It goes on after a failure, and ends with each run's verdict.
 # It exits with 1 if any run did, or else 2, or else 3, or else 0. README.md says what those mean.
 here=$(dirname "$(realpath "$0")")
-binary=$(realpath "${1:?usage: repeat.sh LEDGERLINE quick|grow|change|full|peak}")
+binary=$(realpath "${1:?usage: repeat.sh LEDGERLINE quick|grow|change|full|peak|twelve}")
 verdicts=$(mktemp) worst=0
 trap 'rm -f "$verdicts" "$verdicts.out"' EXIT
 
@@ -49,7 +49,13 @@ peak) # 32 cores
     # Overloaded on purpose: `resumes` cannot hold, and every answer must still be right.
     load 34 RATE=1.0 REPLICAS=3 FAULTS='^(kill:every-leader|race|pause:every-leader|isolate:every-leader|old-rebooted|empty:decision|power:)'
     ;;
-*) echo "usage: repeat.sh LEDGERLINE quick|grow|change|full|peak" && exit 2 ;;
+twelve) # 24 cores. FROM is the program of the last release.
+    earlier=${FROM:?set FROM to the program of the last release}
+    default=(REPLICAS=12 LAYOUT=zones SECURE=true DISK=40G)
+    load 51 "${default[@]}" FROM= RATE="${RATE:-0.5}" FAULTS='^((kill|pause|isolate):every-leader|race|storm|power:|power-but-one|old-rebooted|empty:shard|five-(emptied|isolated)|trap-five-mixed|zone-killed)'
+    load 52 "${default[@]}" FROM="$earlier" RATE=0.1 CHANGE=true FAULTS='^(split:seats&kill|split:payments&power|merge:seats&flap|refound:|zone-emptied|five-old|home:zone-isolated)'
+    ;;
+*) echo "usage: repeat.sh LEDGERLINE quick|grow|change|full|peak|twelve" && exit 2 ;;
 esac
 printf '\n%s\n' "$(cat "$verdicts")"
 exit $worst

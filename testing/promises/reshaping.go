@@ -29,7 +29,7 @@ const logAgeMs = 40_000
 
 // The longest that each kind of awaited thing may take, by the name of its check.
 var patienceFor = map[string]time.Duration{"heals": 2 * time.Minute, "refounds-5s": bound, "takeover-5s": bound,
-	"reshapes": 3 * time.Minute, "backs-up": 3 * time.Minute, "feed-kept": time.Minute}
+	"reshapes": 3 * time.Minute, "backs-up": 3 * time.Minute, "feed-kept": time.Minute, "homes": time.Minute, "upgrades": time.Minute}
 
 type Layout struct {
 	Groups      []Placed

@@ -74,6 +74,9 @@ func (w *Workload) restore(from Copy) {
 	c := w.cluster
 	place, dir := c.work+"/"+from.name, c.work+"/restored-"+from.name
 	dev := exec.Command(c.binary, append([]string{"dev", "--dir", dir, "--restore-from", place}, from.flags...)...)
+	if *secure {
+		dev.Args = append(dev.Args, "--secure")
+	}
 	dev.Env, dev.Stderr = append(os.Environ(), "LEDGERLINE_RUNTIME_DIR="+c.runtime+"/"+from.name), c.logFile("restored-"+from.name+".txt")
 	lines := bufio.NewScanner(must(dev.StdoutPipe()))
 	check(dev.Start())
@@ -87,6 +90,7 @@ func (w *Workload) restore(from Copy) {
 	if w.rec.add(call); call.Status == 200 {
 		var nodes []*Node
 		check(json.Unmarshal(must(os.ReadFile(dir+"/nodes.json")), &nodes))
+		passes.learn(dir, nodes)
 		w.noteUndone(from, dir)
 		w.auditRestored(from, filter(nodes, func(n *Node) bool { return n.Role == "coordinator" }))
 	}
@@ -188,7 +192,8 @@ func (j *Judge) restores() {
 				continue
 			}
 			was, expired := t.outcome.Ans, call.Status == 410
-			held := call.Ans.Outcome == was.Outcome && call.Ans.Timestamp == was.Timestamp && call.Ans.Reason == was.Reason
+			held := call.Ans.Outcome == was.Outcome && call.Ans.Timestamp == was.Timestamp && call.Ans.Reason == was.Reason &&
+				slices.Equal(call.Ans.Claimed, was.Claimed)
 			if t.at > at {
 				held = expired
 			} else if !t.committed() && t.outcome.End >= begun[c.Ref] {

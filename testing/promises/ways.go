@@ -224,7 +224,7 @@ func (w *Workload) batchedTwins() {
 func (j *Judge) waysIn() {
 	for _, c := range j.calls {
 		if c.Kind == "batch" {
-			j.expect("batches", slices.Contains([]int{0, 503, 504}, c.Status) || c.Status == 200 && c.Batch.right(c.Way), c.Way, c.Status, c.Start.String(), c.Batch)
+			j.expect("batches", slices.Contains([]int{0, 503, 504}, c.Status) || j.metALeavingNode(c) || c.Status == 200 && c.Batch.right(c.Way), c.Way, c.Status, c.Start.String(), c.Batch)
 		}
 		if c.Way == keyed && c.Ans.Outcome != "" {
 			j.expect("keyed", c.Named == c.Req.ID, c)
