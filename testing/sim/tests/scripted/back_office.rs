@@ -1,4 +1,4 @@
-//! Past balances and scans of timers.
+//! Past balances, scans of timers, and the feed of a prefix.
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
@@ -118,5 +118,16 @@ fn both_are_rejected_until_the_upgrade_is_finished() -> Result<()> {
     script.run_for(ms(500));
     let told = script.ask_for(reads.into());
     ensure!(matches!(told, Some(Response::Read(_))), "{told:?}");
+    script.finish()
+}
+
+/// The consumer also reads the feed of the prefix `account-1`.
+#[test]
+fn the_feed_of_a_prefix_has_the_transfers_from_it_and_to_it() -> Result<()> {
+    let mut script = Script::new();
+    script.commit(C0, vec![ops::open("bank", true), ops::open("account-1", true)])?;
+    script.commit(C0, vec![ops::transfer("bank", "account-1", 7, None)])?;
+    script.commit(C0, vec![ops::transfer("account-1", "bank", 2, None)])?;
+    script.read_the_whole_feed()?;
     script.finish()
 }

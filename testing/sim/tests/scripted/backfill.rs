@@ -161,6 +161,27 @@ fn a_member_that_was_behind_files_what_two_full_disks_could_not() -> Result<()> 
     check_trails(&mut script, Topology::CATALOG)
 }
 
+/// They have the room for a compaction's checkpoint, which wholly full disks lack, but none for a file of the trail.
+#[test]
+fn and_what_two_nearly_full_ones_could_not() -> Result<()> {
+    let mut script = Script::new();
+    script.cluster.crash(C2);
+    script.restart(&SEATS);
+    script.commit(C0, vec![ops::add("gala", "sold", 1, None, None)])?;
+    script.limit_disks(&[C0, C1], 1 << 40);
+    for node in [C0, C1] {
+        script.cluster.host(node).drive.state().foreign_bytes = 1 << 30;
+        script.leave_free(node, 1 << 20);
+    }
+    script.run_for(ms(3_000));
+    script.restart(&[C0, C1]);
+    script.cluster.start(C2);
+    script.run_for(ms(3_000));
+    script.limit_disks(&[C0, C1], 1 << 40);
+    script.finish()?;
+    check_trails(&mut script, Topology::CATALOG)
+}
+
 #[test]
 fn full_disks_excuse_no_gap_whose_entries_had_intact_files() -> Result<()> {
     let (mut script, group) = Script::with_an_unread_feed(ClusterVersion::NEWEST)?;

@@ -459,11 +459,19 @@ fn no_write_is_refused_for_the_room_that_writing_the_log_again_has_given_back() 
 /// only other table is away, nor written again, because one of its files is larger than all the room that is left.
 #[test]
 fn upkeep_does_not_take_the_last_room_of_a_log() -> Result<()> {
+    let left = [rest_with_a_log_that_cannot_be_cut(16)?, rest_with_a_log_that_cannot_be_cut(28)?];
+    // With less, no compaction is asked for at all.
+    ensure!(left.iter().any(|&it| it > 16 << 10), "{LOST_TRACK}: {left:?} bytes are free");
+    Ok(())
+}
+
+/// Returns the bytes that stay free, which may include some ballast.
+fn rest_with_a_log_that_cannot_be_cut(free_kib: u64) -> Result<u64> {
     let (mut script, leader) = (with_small_disks(1), SEATS[0]);
     let keys = keep_a_large_entry_in_the_log(&mut script)?;
     (0..40).try_for_each(|n| script.commit(C0, put(n % keys, 2)))?;
     script.run_for(ms(500));
-    script.leave_free(leader, 16 << 10);
+    script.leave_free(leader, free_kib << 10);
     script.run_for(ms(10_000));
     let free = script.storage(leader)?.disk_free_bytes;
     ensure!(free < 64 << 10, "{LOST_TRACK}: {free} bytes are free");
@@ -472,7 +480,7 @@ fn upkeep_does_not_take_the_last_room_of_a_log() -> Result<()> {
     ensure!(left == free, "an idle replica has gone from {free} bytes free to {left}");
     script.lose_held();
     script.cluster.start(SEATS[2]);
-    script.finish_in_health()
+    script.finish_in_health().map(|()| left)
 }
 
 /// Each change of leader costs a takeover, and on a tight disk such waits come several times a second.

@@ -262,10 +262,15 @@ fn parcels_pause_while_their_attempts_are_refused_and_then_go_on() -> Result<()>
 
 #[test]
 fn a_new_clusters_feed_can_be_read_from_its_beginning() -> Result<()> {
-    let mut script = Script::with(setup());
-    (0..10).try_for_each(|seat| script.commit(C0, checkout(seat, 100)))?;
-    script.read_the_whole_feed()?;
-    script.finish()
+    // A leader that has run on has the last bodies in memory in any case.
+    for restarted in [&[][..], &[LEADER]] {
+        let mut script = Script::with(setup());
+        (0..10).try_for_each(|seat| script.commit(C0, checkout(seat, 100)))?;
+        script.restart(restarted);
+        script.read_the_whole_feed()?;
+        script.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -278,6 +283,16 @@ fn no_parcel_is_made_before_the_upgrade_is_finished() -> Result<()> {
 
 #[test]
 fn a_feed_that_is_first_read_under_load_has_every_commit_after_its_hold() -> Result<()> {
+    first_read_under_load(80)
+}
+
+#[test]
+fn so_has_one_whose_hold_takes_longer_than_the_leader_keeps_commits_for() -> Result<()> {
+    first_read_under_load(300)
+}
+
+/// The first hold is delayed from the fiftieth sale until this one.
+fn first_read_under_load(released: usize) -> Result<()> {
     let mut script = Script::naming()?;
     script.keep_selling(0..50);
     let (consumer, world) = (Consumer::default(), script.tasks().world.clone());
@@ -285,10 +300,10 @@ fn a_feed_that_is_first_read_under_load_has_every_commit_after_its_hold() -> Res
     // The leader would send no message that could be held.
     world.call_only(Some(C0));
     script.tasks().spawn(consumer.clone().follow(world.clone()));
-    script.keep_selling(50..80);
+    script.keep_selling(50..released);
     script.release();
     world.call_only(None);
-    script.keep_selling(80..1_000);
+    script.keep_selling(released..1_000);
     let is_told_to_retry = probes::demand("a feed's first hold comes too late for its timestamp");
     script.lose_the_leader_and_four_more();
     script.finish()?;

@@ -137,7 +137,8 @@ fn every_id_keeps_its_outcome_through_two_growths() -> Result<()> {
 #[test]
 fn so_does_one_that_is_dated_ahead_and_only_on_the_disk() -> Result<()> {
     let mut script = Script::with(forgetful(3_600));
-    let asks = script.tickets_dated(8_000);
+    // The switch is some seconds ahead in any case.
+    let asks = [8_000, 30_000].map(|it| script.tickets_dated(it)).concat();
     script.decide_all(C0, &asks)?;
     script.sell_tickets(20)?;
     script.restart(&[C0, C1, C2]);

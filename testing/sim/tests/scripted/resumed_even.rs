@@ -333,6 +333,18 @@ fn a_group_forgets_no_outcome_if_the_resumed_leader_rejoins_beside_an_empty_disk
 
 #[test]
 fn it_does_if_the_first_lifes_entries_are_known_to_be_replicated() -> Result<()> {
+    after_a_life_that_was_replicated()?.0.finish()
+}
+
+/// One that has restarted is no witness, so nobody can plead for the last vote.
+#[test]
+fn and_then_one_of_that_lifes_followers_may_restart() -> Result<()> {
+    let (mut script, members) = after_a_life_that_was_replicated()?;
+    script.restart(&members[3..4]);
+    script.finish()
+}
+
+fn after_a_life_that_was_replicated() -> Result<(Script, Vec<NodeId>)> {
     let (mut script, members) = settled(6);
     let (leader, (first, second)) = (members[0], members.split_at(4));
     script.cluster.has_lost_data = true;
@@ -347,7 +359,7 @@ fn it_does_if_the_first_lifes_entries_are_known_to_be_replicated() -> Result<()>
     script.run_for(ms(2));
     script.cluster.thaw(settled(6).0.cluster.freeze(leader), Behind);
     live(&mut script, leader, second, 1);
-    script.finish()
+    Ok((script, members))
 }
 
 /// Only reads have had the first life's timestamps, so no log shows them.
