@@ -1,11 +1,15 @@
 # A node hears of an upgrade late, and two seeds become a known issue
 
-**This has had no review yet.**
-
 **The rejections.** Seeds 1000010 of `upgrade` and 1000020 of `claims` failed with "rejected without cause". A node had refused a past balance as needing cluster version 18.
-The checker allowed that only until the simulator's own layout had the version, but a node goes by the layout that it has heard. Now such a rejection is allowed up to the last call to a node that still had the earlier version.
+The checker allowed that only until the simulator's own layout had the version, but a node goes by the layout that it has heard. So such a rejection was allowed up to the last call to a node that still had the earlier version.
 
-**It is less strict:** a node that never heard of the upgrade would pass this check.
+**Review,** by a model that did not write it. The old check was wrong, but its replacement was less strict in two ways. A node that never heard of the upgrade would have passed. And one such node excused the rejections of all the others.
+The reviewer replaced it, and that change has had no review of its own:
+
+- The old rule is back, and beyond it a rejection is allowed only if the node that was called had the earlier version at that call.
+- The check of the five seconds also demands that every healed coordinator has the active version by then. `claims::a_coordinator_that_never_hears_of_the_upgrade_misses_the_five_seconds` shows that this bites.
+
+The seeds below were filed rightly, but **an expected failure is weaker than the pass that it replaced**: seed 861994503832 no longer shows anything about what follows its stoppage.
 
 **The two seeds.** Both show [an open bug](../bugs/unfinished-refounding-stops-a-shard.md), and are now expected failures. The fixed seeds leave 5000002000202 out, and `seeds.rs` runs it in all four routine stories.
 Seed 1000021 of `upgrade` has likewise left its range, for [another](../bugs/timer-waits-for-room-beside-a-stopped-shard.md).

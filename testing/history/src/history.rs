@@ -41,6 +41,8 @@ pub struct Call {
     /// Every outcome is [`Response::Decided`] here. The seats that came with it are apart.
     pub answer: Option<(Stamp, Response)>,
     pub claimed: Vec<Text>,
+    /// Its node had a version that takes no claims, as one does that has yet to hear of the upgrade.
+    pub met_an_earlier_version: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -90,7 +92,8 @@ impl History {
 
     pub fn sent(&mut self, ask: Ask, node: Option<NodeId>, at: Time) -> RequestId {
         let sent = self.stamp(at);
-        self.calls.push(Call { ask, node, sent, answer: None, claimed: Vec::new() });
+        let (answer, claimed, met_an_earlier_version) = Default::default();
+        self.calls.push(Call { ask, node, sent, answer, claimed, met_an_earlier_version });
         RequestId(self.calls.len() as u64 - 1)
     }
 
@@ -103,6 +106,12 @@ impl History {
 
     pub fn call(&self, id: RequestId) -> &Call {
         &self.calls[id.0 as usize]
+    }
+
+    /// The same holds of the reads that came with claims.
+    pub fn may_refuse_claims(&self, call: &Call) -> bool {
+        call.met_an_earlier_version
+            || self.refuses_claims_until.is_some_and(|until| call.sent.at <= until)
     }
 
     fn stamp(&mut self, at: Time) -> Stamp {

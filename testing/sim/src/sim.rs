@@ -144,13 +144,13 @@ impl Sim {
                 .map(Request::Read)
                 .or_else(|bad| MissingStore::in_reads(topology, &read.reads, bad)),
         };
-        // A node that is cut off hears of an upgrade late.
-        if self.is_too_early_to_claim()
-            || topology.layout().versions.active < ClusterVersion::CLAIMS
-        {
+        if self.is_too_early_to_claim() {
             self.history.refuses_claims_until = Some(self.now());
         }
         let id = self.history.sent(ask, Some(node), self.now());
+        // `recovery` bounds how late a node may hear of an upgrade.
+        self.history.calls[id.0 as usize].met_an_earlier_version =
+            topology.layout().versions.active < ClusterVersion::CLAIMS;
         trace!(self.now(), "client -> {node} {id:?} {:?}", self.history.call(id).ask);
         match request {
             Ok(request) => self.cluster.submit(node, id, request, timeout, delay),

@@ -12,7 +12,7 @@ use super::model::Model;
 use super::order::Order;
 use super::outcomes::Fates;
 use super::sizes;
-use crate::history::{Ask, History, Stamp};
+use crate::history::{Ask, Call, History, Stamp};
 use crate::{Terms, Time};
 
 /// How old each snapshot is.
@@ -80,7 +80,7 @@ pub fn check(
             // If most coordinators' clocks have jumped back, any id is from the future.
             Rejection::Invalid(invalid) if invalid.field == "id" => id.is_some(),
             Rejection::Invalid(invalid) if invalid.field == "ops[0].op" && has_a_claim => {
-                history.refuses_claims_until.is_some_and(|until| call.sent.at <= until)
+                history.may_refuse_claims(call)
             }
             Rejection::Invalid(invalid) if invalid.field == "snapshot" && !has_a_claim => {
                 snapshot.is_some_and(|it| !snapshots.was_issued(it, call.sent))
@@ -96,7 +96,7 @@ pub fn check(
                     let states = order.states_between(call.sent, *heard);
                     form.is_ok() && invalid.too_large && asks_too_much(model, request, states)
                         || is_malformed(terms, invalid, form, &request.reads)
-                        || is_too_early(history, snapshots, (request, call.sent), invalid)
+                        || is_too_early(history, snapshots, (request, call), invalid)
                 }
                 Ask::Lookup(_) | Ask::Resolve(_) => false,
             },
@@ -110,14 +110,13 @@ pub fn check(
 fn is_too_early(
     history: &History,
     snapshots: &Snapshots,
-    (request, sent): (&ReadRequest, Stamp),
+    (request, call): (&ReadRequest, &Call),
     told: &Invalid,
 ) -> bool {
-    // These reads came with the same version as claims.
-    let is_unknown = history.refuses_claims_until.is_some_and(|until| sent.at <= until);
+    let is_unknown = history.may_refuse_claims(call);
     request.reads.iter().enumerate().any(|(index, read)| match &read.query {
         Query::PastBalance(it) if told.field == format!("reads[{index}].before") => {
-            let is_unissued = || !snapshots.was_issued(it.before, sent);
+            let is_unissued = || !snapshots.was_issued(it.before, call.sent);
             is_unknown || request.snapshot.map_or_else(is_unissued, |at| at < it.before)
         }
         Query::Timers(_) => is_unknown && told.field == format!("reads[{index}].op"),

@@ -213,11 +213,25 @@ fn demand_progress(sim: &mut Sim, minority: &[NodeId]) -> Result<()> {
     for _ in 0..2 * topology.groups().len() {
         let verdict = Demand::new(sim, minority).meet(sim, deadline);
         let verdict = verdict.with_context(|| lateness(sim, minority, deadline))?;
-        let Verdict::MetElsewhere { rest_by } = verdict else { return Ok(()) };
+        let Verdict::MetElsewhere { rest_by } = verdict else {
+            return demand_the_active_version(sim, minority, deadline);
+        };
         deadline = rest_by;
         topology.groups().iter().for_each(|group| vouch_if_in_doubt(&mut sim.cluster, group));
     }
     bail!("groups keep needing an operator")
+}
+
+/// A coordinator that has not heard of an upgrade rejects what that brought.
+fn demand_the_active_version(sim: &mut Sim, minority: &[NodeId], deadline: Time) -> Result<()> {
+    sim.wait(deadline.saturating_sub(sim.now()), |sim| {
+        let latest = sim.cluster.topology.clone();
+        for &node in latest.coordinators().iter().filter(|it| !minority.contains(it)) {
+            let own = sim.cluster.topology_of(node).layout().versions.active;
+            ensure!(own >= latest.layout().versions.active, "{node} has not heard of the upgrade");
+        }
+        Ok(())
+    })
 }
 
 /// Goes on with a run that has missed its deadline, and says by how much.

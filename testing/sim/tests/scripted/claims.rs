@@ -592,3 +592,24 @@ fn a_leader_that_has_not_heard_of_the_upgrade_logs_no_claim_without_its_seats() 
     probes::demand("a claim's commit waits for a later layout")?;
     script.finish()
 }
+
+/// The history excuses such a node's rejections, so the check of the five seconds must not excuse the node.
+#[test]
+fn a_coordinator_that_never_hears_of_the_upgrade_misses_the_five_seconds() -> Result<()> {
+    const DEAF: NodeId = NodeId(4);
+    let setup = Setup::steady(Shape { coordinators: 5, ..Shape::default() });
+    let mut script =
+        Script::with(setup.with_first_version(ClusterVersion::OLDEST)).with_seats("1")?;
+    script.cluster.hold = Some(Box::new(|(_, to), message| {
+        to == DEAF && matches!(message.protocol(), Some(ledgerline_protocol::Message::Layout(_)))
+    }));
+    let (required, active) = (ClusterVersion::CLAIMS, ClusterVersion::CLAIMS);
+    script.cluster.ask(C0, Request::Reshape(Change::Upgrade(Versions { required, active }).into()));
+    script.run_for(ms(500));
+    ensure!(script.cluster.topology_of(DEAF).layout().versions.active < active, LOST_TRACK);
+
+    let told = format!("{:?}", ledgerline_sim::recovery::all_within_five_seconds(&mut script));
+    ensure!(told.contains("has not heard of the upgrade"), "{told}");
+    script.lose_held();
+    script.finish()
+}

@@ -79,6 +79,7 @@ fn no_message_is_lost_or_out_of_order_however_often_the_sockets_change_threads()
     });
     for heard in [a.heard(), b.heard()] {
         assert_eq!(heard.iter().zip(&texts).position(|(heard, sent)| heard != sent), None);
+        assert_eq!(heard.len(), texts.len());
     }
 }
 
