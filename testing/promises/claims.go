@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // A hall is a partition of seats that hold their price class, with one of orders and an account.
@@ -85,14 +84,14 @@ func (w *Workload) claimer() {
 	}
 }
 
-// soloist has a hall to itself, so it must get the best seats. It stops once anything of its own may linger in the shard.
-// It reads between a refund and a claim: see journal/bugs/claim-misses-a-refund.md.
+// soloist has a hall to itself, so it must get the best seats, even those that it has just given back.
+// It stops after a passing abort or a doubt, since a claim may miss the seats of an abort that the shard has yet to hear of.
 func (w *Workload) soloist() {
 	hall := hallPrefix + w.unique()
 	if !w.claiming.Load() || !w.commit("setup", "", Request{Ops: stock(hall)}).committed() {
 		return
 	}
-	for i := 0; i < 16 && !w.stopped.Load() && w.viewHall(hall).Status == 200; i++ {
+	for i := 0; i < 16 && !w.stopped.Load(); i++ {
 		req := w.purchase(hall, buyer(rand.Int()))
 		call := w.call("commit", "lone-claim", hall, w.cluster.goodCoordinator(), req)
 		if !call.committed() && call.Ans.Reason != "none_left" {
@@ -102,12 +101,12 @@ func (w *Workload) soloist() {
 		if call.committed() && rand.N(3) == 0 && !w.giveBack(req, call.Ans.Claimed).committed() {
 			return
 		}
-		time.Sleep(millis(rand.N(20)))
 	}
 }
 
-func (w *Workload) viewHall(hall string) *Call {
-	return w.read("hall", hall, "", scan("seats", hall), scan("orders", hall), balance(hall))
+func (w *Workload) viewHall() {
+	hall := hallName(w.hall.Load())
+	w.read("hall", hall, "", scan("seats", hall), scan("orders", hall), balance(hall))
 }
 
 // bind gives the operations that docs/api.md says a claim becomes.
