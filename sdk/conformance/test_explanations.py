@@ -6,10 +6,12 @@ from typing import Any
 import httpx
 import pytest
 
-from drivers import Driver, Message, finish
-from harness import PATIENCE, Cluster
+from drivers import Driver, Message, driving, finish
+from harness import PATIENCE, Cluster, eventually, seats
+from ledgerline import Client
 from steps import add, on_key, open_account, transfer
 from test_data import committed
+from wires import Wires
 
 
 def place(answer: Message) -> dict[str, str]:
@@ -99,3 +101,32 @@ def test_a_commit_carries_its_own_trace_and_a_bad_one_fails_nothing(
     assert driver.call("count", **count, id=ids[8], traceparent=good[1])["reason"] == "conflict"
     found = [get(cluster, f"transactions/{id}", explain="true")["explain"] for id in ids]
     assert [it and it["traceparent"] for it in found] == [None] * len(bad) + good
+
+
+def test_a_coordinator_that_knows_no_traces_fails_no_sale(
+    language: str, cluster: Cluster, wires: Wires, auditor: Client, name: str
+) -> None:
+    if language == "rust":
+        pytest.skip("its caller chooses whether to send an origin")
+    parent, sale = f"00-{10:032x}-00f067aa0ba902b7-01", add(name, "sold", 1)
+
+    def give_the_trace_an_unknown_name(data: bytes) -> bytes:
+        field_8, field_15 = (bytes([it << 3 | 2, len(parent)]) + parent.encode() for it in (8, 15))
+        return data.replace(field_8, field_15).replace(b'"traceparent"', b'"tracefather"')
+
+    with driving(language, cluster, wires.urls) as driver:
+        committed(driver.commit(sale, traceparent=parent))
+        # An upgraded coordinator commits the first send, and an earlier one gets the second.
+        wires.lose_answers()
+        resent = driver.start("commit", ops=[sale], traceparent=parent)
+        eventually("the first send", lambda: auditor.read(seats.get(name, "sold")).value == 2)
+        wires.alter_requests = give_the_trace_an_unknown_name
+        wires.mend()
+        committed(finish(resent))
+        wires.heard.clear()
+        committed(driver.commit(sale, traceparent=parent))
+        committed(driver.commit(sale, traceparent=parent, id=driver.new_id()))
+        assert give_the_trace_an_unknown_name(bytes(wires.heard)) != wires.heard
+        rejection = driver.commit(transfer("a", "b", 0), traceparent=parent)
+        assert rejection == {"outcome": "rejected", "field": "ops[0].amount"}
+    assert auditor.read(seats.get(name, "sold")).value == 4

@@ -12,6 +12,7 @@ class Wires:
     def __init__(self, urls: Sequence[str], host: str = "127.0.0.1", port: int = 0) -> None:
         self.urls: list[str] = []
         self.heard = bytearray()
+        self.alter_requests: Callable[[bytes], bytes] = bytes
         self.alter_answers: Callable[[bytes], bytes] = bytes
         self._listeners: list[socket.socket] = []
         self._sockets: list[socket.socket] = []
@@ -53,7 +54,7 @@ class Wires:
 
     def _hear(self, data: bytes) -> bytes:
         self.heard += data
-        return data
+        return self.alter_requests(data)
 
 
 def _pump(source: socket.socket, sink: socket.socket, alter: Callable[[bytes], bytes]) -> None:

@@ -143,6 +143,15 @@ func (c *Client) commit(
 		return Committed{}, err
 	}
 	end := c.dispatcher.do(ctx, call)
+	if request.Traceparent != "" && end.reply.GetRejected().GetField() == "request" {
+		// A coordinator of 0.3 knows no traces, and took nothing of that send.
+		request.Traceparent = ""
+		if call, err = newCall(&pb.Call{Request: &pb.Call_Commit{Commit: request}}, id[:], deadline); err == nil {
+			earlier := end.sends - 1
+			end = c.dispatcher.do(ctx, call)
+			end.sends += earlier
+		}
+	}
 	if rejection := end.reply.GetRejected(); rejection != nil {
 		// A rejection speaks only of the send that it answers. An earlier one, ours or the caller's,
 		// may have committed before the id, the snapshot or the token expired. But if other content

@@ -48,8 +48,8 @@ export class Requests {
     savedId: Id | undefined,
     deadline: number = this.deadline(),
   ): Promise<Committed> {
-    const { retryOf, traceparent } = this;
-    const callUnder = (id: Id): Call =>
+    const { retryOf } = this;
+    const callUnder = (id: Id, traceparent = this.traceparent): Call =>
       new Call(
         { $case: "commit", value: { ...COMMIT, ...content, id: id.bytes, retryOf, traceparent } },
         id,
@@ -63,7 +63,13 @@ export class Requests {
       id = this.dispatcher.newId();
       call = callUnder(id);
     }
-    const ending = await this.dispatcher.send(call, this.signal);
+    let ending = await this.dispatcher.send(call, this.signal);
+    const { response, sends } = ending;
+    if (this.traceparent && response?.$case === "rejected" && response.value.field === "request") {
+      // A coordinator of 0.3 knows no traces, and took nothing of that send.
+      const untraced = await this.dispatcher.send(callUnder(id, ""), this.signal);
+      ending = { ...untraced, sends: untraced.sends + sends - 1 };
+    }
     if (ending.response?.$case === "rejected") {
       // A rejection speaks only of the send that it answers. An earlier one, ours or the caller's,
       // may have committed before the id, the snapshot or the token expired. But if other content

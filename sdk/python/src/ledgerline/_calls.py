@@ -52,6 +52,7 @@ LONGEST_SERVER_TIMEOUT = 60.0
 SERVER_SHARE = 0.9
 CHANGES_PATH = "/v1/changes?"
 PINS_PATH = "/v1/pins/"
+INVALID = 400
 # Every coordinator has every path, so this comes from something else, such as a store node.
 NO_SUCH_PATH = 404
 ABORTED = 409
@@ -279,15 +280,12 @@ class Cluster:
         is_unchecked = given_id is None and not self._clock.is_checked()
         id = self.new_id() if given_id is None else given_id
         texts = ",".join([op.text for op in ops])
-        trace = {"traceparent": parent} if (parent := _tracing.current.get()) else {}
-        body = f'{{"ops":[{texts}],' + encode({"id": id, **basis, **trace})[1:]
+        body = f'{{"ops":[{texts}],' + encode({"id": id, **basis})[1:]
         if is_unchecked:
             # Another call may have the clock checked before this one is sent.
             self._unchecked[id] = date_ms_of(id)
         try:
-            exchange = yield from self._exchange(
-                "POST", COMMIT_PATH, body, id, may_redraw=given_id is None
-            )
+            exchange = yield from self._send_commit(body, id, may_redraw=given_id is None)
         finally:
             self._unchecked.pop(id, None)
         if exchange.is_misdated:
@@ -305,6 +303,19 @@ class Cluster:
         if exchange.status is None and not exchange.unanswered and given_id is None:
             raise Unavailable(exchange.failure)
         return exchange.outcome(id)
+
+    def _send_commit(self, body: str, id: str, may_redraw: bool) -> Call[Exchange]:
+        parent = _tracing.current.get()
+        traced = f'{body[:-1]},"traceparent":"{parent}"}}' if parent else body
+        first = yield from self._exchange("POST", COMMIT_PATH, traced, id, may_redraw=may_redraw)
+        if not parent or first.status != INVALID:
+            return first
+        # A coordinator of 0.3 knows no traces, and took nothing of that send.
+        spent = self.timeout - (first.deadline - time.monotonic())
+        may_redraw &= not first.unanswered
+        second = yield from self._exchange("POST", COMMIT_PATH, body, id, 0, spent, may_redraw)
+        second.unanswered |= first.unanswered
+        return second
 
     def lookup(self, id: str) -> Call[Committed]:
         return self._ask_about(id, "GET", "")

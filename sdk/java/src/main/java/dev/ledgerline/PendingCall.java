@@ -37,7 +37,11 @@ final class PendingCall {
   }
 
   /** If the reply is empty, the cause says why. */
-  record Ending(Reply reply, String cause, int sends) {}
+  record Ending(Reply reply, String cause, int sends) {
+    Ending after(int earlierSends) {
+      return new Ending(reply, cause, sends + earlierSends);
+    }
+  }
 
   final Call request;
 

@@ -76,9 +76,8 @@ final class Requests {
       return checkClock().thenCompose(checked -> commit(content, savedId, pauseNanos));
     }
     ByteString id = savedId.map(Ids::bytes).orElseGet(dispatcher::newId);
-    return send(
-        Call.newBuilder().setCommit(content.toBuilder().setId(id).setTraceparent(traceparent)),
-        id,
+    return sendCommit(
+        content.toBuilder().setId(id).build(),
         pauseNanos,
         ending -> {
           if (ending.reply().hasRejected()) {
@@ -98,6 +97,26 @@ final class Requests {
           }
           return outcomeOf(Ids.uuid(id), ending);
         });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed.
+  private CompletableFuture<Committed> sendCommit(
+      CommitRequest request, long pauseNanos, Function<PendingCall.Ending, Committed> interpret) {
+    Call.Builder untraced = Call.newBuilder().setCommit(request);
+    if (traceparent.isEmpty()) {
+      return send(untraced, request.getId(), pauseNanos, interpret);
+    }
+    Function<PendingCall.Ending, CompletableFuture<Committed>> next =
+        first -> {
+          if (!first.reply().getRejected().getField().equals("request")) {
+            return CompletableFuture.completedFuture(interpret.apply(first));
+          }
+          // A coordinator of 0.3 knows no traces, and took nothing of that send.
+          return send(
+              untraced, request.getId(), 0, it -> interpret.apply(it.after(first.sends() - 1)));
+        };
+    var traced = Call.newBuilder().setCommit(request.toBuilder().setTraceparent(traceparent));
+    return send(traced, request.getId(), pauseNanos, next).thenCompose(Function.identity());
   }
 
   /** Fails as a commit does that could not be sent. */
