@@ -11,10 +11,11 @@ import signal
 import time
 from itertools import islice
 
-import ledgerline
-
 from cluster import Cluster, require, run, tally
+from python_client import load
 from slow_links import CLIENT, CUT, Links
+
+ledgerline = load()
 
 
 def is_kept(cluster, urls, hold, name):

@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """A store's own host must stay its own when one of its nodes is removed.
 
-docs/security.md: "A host is a store's own if the cluster file puts only that store on it, and it has no coordinator.
-Healing, splits and `store add` give its spares to no other store." But removed nodes are not counted. So after
+Without `init`'s line `shared_hosts`, a host is a store's own if the cluster file puts only that store on it, and it has
+no coordinator. Healing, splits and `store add` give its spares to no other store. But removed nodes are not counted. So after
 `host remove seats-0a`, as for a bad disk, healing copies the ledger to that host, beside the new replica of seats.
 
 In the control that node is not removed.
 """
 
 import json
+import re
 import sys
 
 sys.dont_write_bytecode = True
@@ -27,6 +28,8 @@ def gets_the_ledger(removes):
     network = next(iter(site.zones)).rpartition(".")[0]
     site.init += ["--coordinator-hosts", ",".join(f"{network}.{number}" for number in (11, 12, 13))]
     with site:
+        file = site.dir / "cluster.toml"
+        file.write_text(re.sub(r"\nshared_hosts = .*", "", file.read_text()))
         site.form(("--replace-after-s", "5"))
         own = site.host_of("seats-0a")
         require(own not in hosts_of(site, "payments-0"), "`init` put both stores on the host")
