@@ -17,5 +17,7 @@ With west dead for 33 s, a move from east to mid left checkouts in mid at 61 ms,
 **Fix.** `crates/coordinator/src/catalog/absences.rs`. A successor uses a word that is at most 3 s old. It still asks every node before it moves anybody, and any sign of a member ends that absence.
 It keeps the lead until it has asked, so a chain of handovers cannot put off the planner. The same now spares an overdue repair a second wait when the leader fails. An absence of less than 30 s still starts again.
 
+Of 222 fresh runs of `regions` since, none failed for this reason, and two for [another](resting-leader-stays-away-from-home.md).
+
 **Tests.** `regions::the_catalog_moves_with_the_rest_while_a_region_is_missing`, `healing::a_repair_that_is_due_does_not_wait_again_because_the_catalog_is_handed_back` and the one after it.
 The planted mistakes are `catalog-stays-while-repairs-are-due`, `absences-are-counted-afresh` and `absence-outlasts-a-return`.

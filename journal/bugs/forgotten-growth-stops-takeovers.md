@@ -10,5 +10,6 @@ The new groups get the lost ones' numbers, so one that had commits halts. Vouch 
 **Cause.** The shards still have the later layout, and a takeover waits for the feed of every group in it. Any change of layout replaces that one.
 
 **Towards a fix.** The catalog could make a layout by itself once the loss is accepted. That would overrule one that an operator could still put back.
+So it is left: the wait follows a loss that an operator has just accepted, and ends with one more command.
 
 **Expected to fail:** `open::old_disks::a_shard_changes_leader_once_the_loss_of_a_growth_is_accepted`.
