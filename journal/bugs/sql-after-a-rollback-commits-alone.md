@@ -21,4 +21,4 @@ The `END` of a function's `BEGIN ATOMIC` is refused too. The scanner assumes `st
 
 **Found on the way.** JDBC's `rollback()` prepares a named statement. Behind pgbouncer the next failed sale met it, and reported `prepared statement "S_1" already exists` in place of its own error. The client now sends the text.
 
-**Tests.** `test_sql_after_a_bodys_rollback_is_not_committed` has fourteen endings, with and without pgbouncer. Without the guard it left a row in all three languages. The two tests of the cursor now go around the guard.
+**Tests.** `test_sql_after_a_bodys_rollback_is_not_committed` has sixteen endings, with and without pgbouncer. Without the guard it left a row in all three languages. The two tests of the cursor now go around the guard.

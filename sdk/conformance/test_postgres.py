@@ -125,6 +125,8 @@ def test_sql_after_a_bodys_rollback_is_not_committed(driver, shop, auditor, name
         "PREPARE TRANSACTION 'mine'",
         f"ROLLBACK; {insert}; COMMIT",
         f"SELECT 'a\\', E'\\'', $a$'$a$ AS b$c$; /* /* */ ' */ -- '\n rollback; {insert}; END",
+        f"SELECT $€$'$€$ AS €$$; ROLLBACK; {insert}; END; SELECT $$'$$",
+        f"SELECT E'a' -- '\n '\\''; ROLLBACK; {insert}; END -- '",
     ]
     with pooler(shop, size=1) as (pooled, other):
         for ending, dsn in product(endings, [shop.dsn, pooled]):
@@ -142,6 +144,7 @@ def test_a_body_may_use_savepoints_and_mention_a_rollback(driver, shop, auditor,
         "SELECT '; end ', E'\\'; end ', $a$ $$; end $a$, 1 AS \"; end \" -- ; end",
         "SELECT CASE WHEN true THEN 1 END /* /* */ ; end */",
         "DO $$ BEGIN PERFORM 1; END $$",
+        "DO $€$ BEGIN PERFORM 1; END $€$",
         f"{insert}|nested",
     ]
     assert finish(sell(driver, shop, name, *steps, key="hide"))["outcome"] == "committed"

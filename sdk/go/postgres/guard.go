@@ -95,8 +95,12 @@ func (g guarded) cancelledIfRefused(ctx context.Context, query string) context.C
 	return ctx
 }
 
+// To PostgreSQL all beyond ASCII is a letter, and a string keeps its escapes if it is continued.
+const letters = `A-Za-z_[:^ascii:]`
+
 var (
-	token       = regexp.MustCompile(`(?s)--[^\r\n]*|/\*|[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|\$(?:[\pL_][\pL\w]*)?\$|[\pL\w][\pL\w$]*|;`)
+	token = regexp.MustCompile(`(?s)--[^\r\n]*|/\*|[eE]'(?:[^'\\]|\\.|'(?:\s|--[^\r\n]*[\r\n])*')*'|'[^']*'|"[^"]*"|;` +
+		`|\$(?:[` + letters + `][\d` + letters + `]*)?\$|[` + letters + `][\d$` + letters + `]*`)
 	commentMark = regexp.MustCompile(`/\*|\*/`)
 	toSavepoint = regexp.MustCompile(`(?i); rollback( work| transaction)? to `)
 	ending      = regexp.MustCompile(`(?i); (abort|commit|end|prepare transaction|rollback) `)

@@ -13,9 +13,12 @@ import psycopg
 from psycopg import sql
 
 REFUSAL = "the body must not commit or roll back, except to a savepoint"
+# To PostgreSQL all beyond ASCII is a letter, and a string keeps its escapes if it is continued.
+LETTER = r"[^\x00-@\[-^`{-\x7f]"
 TOKEN = re.compile(
-    r"""--[^\r\n]*|/\*|[eE]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|\$(?:[^\W\d]\w*)?\$|\w[\w$]*|;""",
-    re.DOTALL,
+    r"""--[^\r\n]*|/\*|[eE]'(?:[^'\\]|\\.|'(?:\s|--[^\r\n]*[\r\n])*')*'|'[^']*'|"[^"]*"|;"""
+    rf"|\$(?:{LETTER}(?:{LETTER}|\d)*)?\$|{LETTER}(?:{LETTER}|[\d$])*",
+    re.DOTALL | re.ASCII,
 )
 COMMENT_MARK = re.compile(r"/\*|\*/")
 ENDING = re.compile(

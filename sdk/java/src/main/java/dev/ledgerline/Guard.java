@@ -18,10 +18,12 @@ final class Guard {
   private static final String REFUSAL =
       "the body must not commit or roll back, except to a savepoint";
   private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
+  // To PostgreSQL all beyond ASCII is a letter, and a string keeps its escapes if it is continued.
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?sU)--[^\\r\\n]*|/\\*|[eE]'(?:[^'\\\\]|\\\\.|'')*+'|'[^']*'|\"[^\"]*\""
-              + "|\\$(?:[^\\W\\d]\\w*)?\\$|\\w[\\w$]*|;");
+          "(?s)--[^\\r\\n]*|/\\*|[eE]'(?:[^'\\\\]|\\\\.|'(?:\\s|--[^\\r\\n]*[\\r\\n])*+')*+'"
+              + "|'[^']*'|\"[^\"]*\"|;|\\$(?!\\d)[\\w\\P{ASCII}]*\\$"
+              + "|[A-Za-z_\\P{ASCII}][\\w$\\P{ASCII}]*");
   private static final Pattern COMMENT_MARK = Pattern.compile("/\\*|\\*/");
   private static final Pattern ENDING =
       Pattern.compile(
