@@ -123,7 +123,7 @@ pub struct Job<T> {
     pub lane: Lane,
     /// It must not stand back for other work, as all but the log's, a fetch and a copy's otherwise do.
     pub is_urgent: bool,
-    /// Unless it is urgent, it may be held up for as long as the disk is slow. Its owner begins it again if it must.
+    /// Unless it is urgent, it may be held up for several seconds while the disk is slow. Its owner begins it again if it must.
     pub is_deferrable: bool,
     work: Box<dyn FnOnce() -> T + Send>,
 }

@@ -2,8 +2,10 @@
 
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
-use std::{cell::Cell, cell::RefCell, fs, io, ops::Deref, path::Path, sync::Arc, thread};
+use std::time::{Duration, Instant};
+use std::{
+    cell::Cell, cell::RefCell, fs, io, ops::Deref, ops::Range, path::Path, sync::Arc, thread,
+};
 
 use ledgerline_storage::{Access, File, Lane, PAGE_BYTES};
 use rustix::io::Errno;
@@ -26,15 +28,24 @@ const LONGEST_REST: Duration = Duration::from_millis(100);
 /// A merge stands back for this many times as long as it wrote, queue or no queue.
 const GENTLE_FACTOR: u32 = 8;
 
+/// For so long a deferrable job rests with the others, and then only by itself. Together they can stay behind for good,
+/// until all turn urgent at once. It is random so that they catch up in turns. See `journal/flushes-that-fall-behind.md`.
+const DEFERRAL_MS: Range<u64> = 4_000..12_000;
+
 thread_local! {
     static STANDS_BACK_AS: Cell<Option<Lane>> = const { Cell::new(None) };
-    static IS_DEFERRABLE: Cell<bool> = const { Cell::new(false) };
+    static DEFERRED_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
 /// From now on this thread leaves the disk to the logs, as much as befits that lane.
 pub fn stand_back_as(lane: Lane, is_deferrable: bool) {
     STANDS_BACK_AS.set(Some(lane));
-    IS_DEFERRABLE.set(is_deferrable);
+    let deferral = is_deferrable.then(|| Duration::from_millis(fastrand::u64(DEFERRAL_MS)));
+    DEFERRED_UNTIL.set(deferral.map(|it| Instant::now() + it));
+}
+
+fn is_deferred_at(now: Instant) -> bool {
+    DEFERRED_UNTIL.get().is_some_and(|until| now < until)
 }
 
 /// After a piece of a bulk file that took this long.
@@ -186,7 +197,11 @@ impl RealFile {
             thread::sleep(rest_after(took));
             sent
         };
-        if IS_DEFERRABLE.get() { turns.as_one_writer(send_and_rest) } else { send_and_rest() }
+        if is_deferred_at(Instant::now()) {
+            turns.as_one_writer(send_and_rest)
+        } else {
+            send_and_rest()
+        }
     }
 }
 
@@ -327,6 +342,20 @@ mod tests {
     fn bulk(file: fs::File) -> RealFile {
         let dir = tempfile::tempdir().unwrap();
         RealFile::new(file, Access::Bulk, Device::of(dir.path(), dir.path(), 1).unwrap())
+    }
+
+    #[test]
+    fn flushes_that_begin_together_are_put_off_for_some_seconds_and_go_on_in_turns() {
+        let deferred_after = |seconds, is_deferrable| {
+            let is_deferred = |_: &u32| {
+                stand_back_as(Lane::Checkpoint, is_deferrable);
+                is_deferred_at(Instant::now() + Duration::from_secs(seconds))
+            };
+            (0..100).filter(is_deferred).count()
+        };
+        let counts = [0, 8, 12].map(|seconds| deferred_after(seconds, true));
+        assert!(matches!(counts, [100, 1..100, 0]), "{counts:?}");
+        assert_eq!(deferred_after(0, false), 0);
     }
 
     #[test]
