@@ -163,10 +163,12 @@ impl Replica {
             && self.checkpoints.logged_bytes >= self.tuning.checkpoint_log_bytes / 2;
         let is_urgent = is_behind || releases_much;
         let value_log = self.close_value_log();
+        // The other groups' trails share this lane, and cannot wait so long. A flush onto a value log writes little
+        // but keys. Were it late, the next segment would outgrow its bound, and its values be written twice.
+        let is_deferrable =
+            matches!(self.group.kind, GroupKind::Shard { .. }) && value_log.is_none();
         let mut flush = self.table.flush_onto(value_log, &retention);
-        flush.is_urgent = is_urgent;
-        // The other groups' trails share this lane, and cannot wait so long.
-        flush.is_deferrable = matches!(self.group.kind, GroupKind::Shard { .. });
+        (flush.is_urgent, flush.is_deferrable) = (is_urgent, is_deferrable);
         let step = Step::Frozen(flush);
         self.checkpoints.taking =
             Some(Taking { position: self.applied, retention, is_urgent, step });

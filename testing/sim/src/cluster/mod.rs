@@ -68,6 +68,7 @@ pub struct Cluster {
     pub(crate) last_served: BTreeMap<GroupId, (NodeId, Time)>,
     pub clock_errors: ledgerline_history::Clocks,
     pub urgent_checkpoints: u64,
+    pub deferrable_flushes: u64,
     /// Whether every turn must keep to [`growth::most_work`]. With tiny files it cannot, because
     /// one lookup may then have hundreds of them to search.
     pub checks_turns: bool,
@@ -150,6 +151,7 @@ impl Cluster {
             last_served: BTreeMap::new(),
             clock_errors: Default::default(),
             urgent_checkpoints: 0,
+            deferrable_flushes: 0,
             checks_turns: false,
             swallows_tallies: false,
             swallows_pledges: false,
@@ -386,6 +388,7 @@ impl Cluster {
         for (group, job) in output.jobs.drain(..) {
             let lane = job.lane;
             self.urgent_checkpoints += u64::from(job.is_urgent && lane == Lane::Checkpoint);
+            self.deferrable_flushes += u64::from(job.is_deferrable);
             let process = self.process(node).expect("it has just turned");
             process.lanes.entry((group, lane)).or_default().jobs.push_back(job);
             self.move_lane(node, group, lane);

@@ -275,3 +275,22 @@ fn none_is_made_until_the_upgrade_is_finished() -> Result<()> {
     probes::demand(WRITTEN)?;
     script.finish()
 }
+
+/// To wait for a slow disk would spare it a few keys, and cost it the values.
+#[test]
+fn only_a_flush_that_writes_its_values_may_be_put_off() -> Result<()> {
+    let deferrable = |value_log_percent| {
+        let mut setup = setup(Shape::default());
+        setup.tuning.value_log_percent = value_log_percent;
+        let mut script = Script::with(setup);
+        script.put_keys(30, 0)?;
+        script.cluster.deferrable_flushes = 0;
+        script.put_keys(30, 1)?;
+        let count = script.cluster.deferrable_flushes;
+        script.finish().map(|()| count)
+    };
+    let (with, without) = (deferrable(10)?, deferrable(101)?);
+    // Not every segment can be kept.
+    ensure!(3 * with < 2 * without, "{with} with value logs, and {without} without");
+    Ok(())
+}
