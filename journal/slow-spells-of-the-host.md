@@ -51,7 +51,7 @@ In a spell, frames merge until their overhead fits into what the rest leaves. So
 A flush rested after a slow piece, but another replica's then took its turn, so the disk was spared nothing.
 
 **Decision.** Shards' flushes on one device count as one writer, and all rest when any does. One that has waited 1.6 s writes a piece anyway. A flush begins again as urgent once three checkpoints' worth waits behind it, since four stop the writes.
-A machine with one replica behaves as before, but for that last rule. In a spell this puts off about 30 MB/s, for 15 s or so.
+A machine with one replica behaves as before, but for that last rule. In a spell this puts off about 30 MB/s, for 15 s or so. That has [since been bounded](flushes-that-fall-behind.md).
 
 | each run, of 30 to 72 s | p99 of winners; of losers |
 |---|---|
