@@ -19,4 +19,6 @@ A whole `cargo xtask plant` on `710a353a` missed these. No code of the nodes cha
 
 Two more, `log-admits-an-older-term` and `outline-admits-an-older-term`, named a unit test that had moved, and so ended the run with an error before its controls.
 
+The next whole run, with these changes, caught 578 of 579, and every control passed. It missed the new `new-group-drops-its-first-entries`: the added group logged four entries in that script's minute, which any group keeps. The script now has five elections too.
+
 **Seen on the way, and not followed up.** With 100 KiB free or less, a follower of the catalog takes a checkpoint in that scene with no mistake planted, although its trail has no room. So [that fix](../bugs/full-majority-leaves-a-gap.md) holds there only through the leader's log. A change of leader while both disks are full was not tried.

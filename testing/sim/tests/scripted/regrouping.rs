@@ -413,7 +413,7 @@ fn a_consumer_and_an_archiver_that_are_away_during_a_growth_keep_their_places() 
     Ok(())
 }
 
-/// The new groups log only ticks meanwhile, but more than any group keeps unasked.
+/// The new group logs only ticks and elections meanwhile, but more than any group keeps unasked.
 #[test]
 fn a_consumer_that_is_away_during_a_slow_growth_keeps_its_place() -> Result<()> {
     let setup = Setup::steady(Shape::default());
@@ -428,6 +428,10 @@ fn a_consumer_that_is_away_during_a_slow_growth_keeps_its_place() -> Result<()> 
     script.cluster.hold = Some(Box::new(sieve));
     script.begin_to_grow(2)?;
     script.run_for(ms(60_000));
+    for _ in 0..5 {
+        script.restart(&[C0, C1, C2]);
+        script.run_for(ms(2_000));
+    }
     script.lose_held();
     script.end_the_growth()?;
     script.sell_tickets(20)?;
