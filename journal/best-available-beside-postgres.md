@@ -80,3 +80,47 @@ The race meets its 50 ms. One block carries the rate, with nobody giving up, but
 | One block, 30,000 a second | 21, 18, 19 | 107, 59, 42 | |
 
 One block now meets 50 ms in one run of three.
+
+## Where one block's tail comes from
+
+Four more quiet runs had [a trial](best-available-beside-postgres-spells.patch) on `3fffd7b0`, which sets each buyer's wait beside the threads' times. **All four missed 50 ms, and no cure was found.**
+
+| run | median | p99 | the middle second's p99 | the worst second's | longest turn of a seats leader, in CPU time |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 20 | 97 | 36 | 133 | 20 |
+| 2 | 20 | 169 | 33 | 253 | 11 |
+| 3 | 20 | 79 | 32 | 107 | 9 |
+| 4 | 22 | 57 | 44 | 71 | 10 |
+
+- **The tail is a few spells of 60 to 220 ms.** In seven of the nine, the block's leader ran for 0.8 of the time and queued for a core for most of the rest. Votes took up to 98 ms at the p99, while syncs took 5 and decisions 13.
+- **It is not the start of a block, nor its map.** The median is the same throughout a block, and the spells fall anywhere in one.
+- **It is not the decision leaders,** which stayed at about 0.6 of a thread each, nor restarts or queues for keys, of which there were none.
+- **The leader has little to spare.** A claim takes about 20 µs of it on a shared machine, so 0.6 of the thread. Any stall then takes longer to work off than it lasted.
+- **What starts a spell is not known.** None came in the first 4 s, or before the 15th block. We suspect first touches of memory as a shard's table grows, which are [dear in a virtual machine](a-cold-leader.md). A profile on six shared cores had two windows of 50 ms in which clearing pages took over 2 ms, and no other burst.
+
+That thread's profile is flat: the bound puts' lookups take about a tenth, the picks with their builds an eighth, and the finishes an eighth. What would leave real room is the design that was [not built](best-available-seats.md#choices), in which the shard binds and votes in one visit.
+
+With its data in tmpfs, the leader spent another 11% on asking whether a block is cached, since that file system has no reads that refuse to wait. So do not time claims there.
+
+## The other goals, on `3fffd7b0`
+
+Each had six cores of a busy machine.
+
+| goal | result |
+|---|---|
+| The audit, while leaders are killed | `best-available.toml` at a tenth of its rate, with its races at full size. Two leaders of seats, three decision leaders and one of orders were killed. Nobody gave up, and the audit of 421,497 ids passed, and again after a kill of every node. |
+| Plain checkouts cost under 1% more | Functions of claims had 15 of the servers' 60,769 samples under `peak.toml`. That misses what was inlined. No build without claims was timed. |
+| `many-busy-keys-starve.py`, `waiter-holds-another-shards-key.py` | Each passed, once. |
+
+**What [waiting for refunds](bugs/claim-misses-a-refund.md) costs.** One block sold 6,000 a second, of which 40% were holds that lapsed. The two rules took turns, and the machine grew quieter throughout, so the waits say little.
+
+| | passing over | waiting |
+|---|--:|--:|
+| Picks that waited, of 59,829 | 0, 0 | 10,760, 11,021 |
+| Attempts that began again | 0, 0 | 0, 0 |
+| Cores of the block's leader's process | 0.38, 0.38 | 0.40, 0.42 |
+| Median, ms, in the second and fourth runs, and in the first and third | 40, 22 | 59, 28 |
+
+**Fresh seeds of `claims`.** 807 of 810 runs passed. The others found [a claim that lost its seats](bugs/claim-loses-its-seats-in-an-upgrade.md), [a panic of the checker](corrected-checks/only-a-claim-has-seats.md), and [a replica that copied from itself](bugs/survivor-copies-from-itself.md).
+On `fb75c6e0`, 539 of 540 passed. Seed 816042793171 fails `true dates`, for a timer with no claim. Two of three coordinators' clocks were minutes and hours ahead, and the timer was due a second after its true time.
+By reading, the checker then demands that it count from the majority's wrong date. The check was left as it is.

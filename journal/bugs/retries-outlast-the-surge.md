@@ -53,7 +53,7 @@ machine reached no verdict, since the nodes could not carry the steady load. [La
 The cause is still there on `e4dd6fe8`. With 11,500 buyers a second, which two cores only just carried, sales were about 10,000 a second until the run ended, 26 s after a surge.
 [Five ways to wake the API less](../more-load-fewer-sales.md#twice-the-capacity-again) gained nothing.
 
-[First tries now go before resends](../first-tries-first.md), so few newcomers join a crowd. The script has not been run since.
+[First tries now go before resends](../first-tries-first.md), so few newcomers join a crowd. On `3fffd7b0`, on six cores of a busy machine, the script passed twice and once reached no verdict. But sales took about 15 s to recover, and 86,432 and 46,623 who came after the surge gave up, so it stays open.
 
 **Cost.** A stream that ignores its window can be turned away where it used to wait, and on a cluster whose calls take over 140 ms it then gets about 512 at a time for each coordinator.
 Its calls that are stuck on an absent shard each keep a place for half a second, as the Rust client's do, and its connection's calls take up to 40 ms longer. A short timeout at a busy shard now gives `unknown` where it gave `unavailable`, and keys are held for up to a second longer.
