@@ -96,7 +96,7 @@ Four more quiet runs had [a trial](best-available-beside-postgres-spells.patch) 
 - **It is not the start of a block, nor its map.** The median is the same throughout a block, and the spells fall anywhere in one.
 - **It is not the decision leaders,** which stayed at about 0.6 of a thread each, nor restarts or queues for keys, of which there were none.
 - **The leader has little to spare.** A claim takes about 20 µs of it on a shared machine, so 0.6 of the thread. Any stall then takes longer to work off than it lasted.
-- **What starts a spell is not known.** None came in the first 4 s, or before the 15th block. We suspect first touches of memory as a shard's table grows, which are [dear in a virtual machine](a-cold-leader.md). A profile on six shared cores had two windows of 50 ms in which clearing pages took over 2 ms, and no other burst.
+- **What starts a spell is not known.** Those nine all came after 15 blocks had sold out. We suspect first touches of memory as a shard's table grows, which are [dear in a virtual machine](a-cold-leader.md). A profile on six shared cores had two windows of 50 ms in which clearing pages took over 2 ms, and no other burst.
 
 That thread's profile is flat: the bound puts' lookups take about a tenth, the picks with their builds an eighth, and the finishes an eighth. What would leave real room is the design that was [not built](best-available-seats.md#choices), in which the shard binds and votes in one visit.
 
