@@ -1,5 +1,5 @@
 apiVersion: v2
 name: ledgerline
 description: Runs each host of a Ledgerline cluster file as a pod
-version: 0.1.0
-appVersion: 0.1.0
+version: 0.4.0
+appVersion: 0.4.0

@@ -4,7 +4,7 @@
 
   <groupId>dev.ledgerline</groupId>
   <artifactId>ledgerline</artifactId>
-  <version>0.1.0</version>
+  <version>0.4.0</version>
   <description>The Java client of Ledgerline: all-or-nothing updates across data stores</description>
   <licenses>
     <license>

@@ -75,7 +75,7 @@ impl Hello {
         match codec::decode::<u32>(payload) {
             Ok(version) if version < oldest => Err(format!(
                 "it speaks protocol version {version}, from before cluster version {}. Stop every node, \
-                 and start them all on this build. To upgrade host by host instead, first run c05bddb9 \
+                 and start them all on this build. To upgrade host by host instead, first run release 0.3 \
                  everywhere, and its `ledgerline upgrade finish`",
                 ClusterVersion::OLDEST
             )),

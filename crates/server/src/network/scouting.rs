@@ -28,7 +28,7 @@ pub fn outwait_earlier_coordinators(topology: &Topology, tls: Option<&NodeTls>) 
         if look % LOOKS_PER_WARNING == 0 {
             tracing::warn!(
                 "waiting, because the coordinators are at cluster version {version}, and this build \
-                 needs {}. Nothing has been changed, so this node can go back. If they run c05bddb9, \
+                 needs {}. Nothing has been changed, so this node can go back. If they run release 0.3, \
                  go back and run its `ledgerline upgrade finish`, or upgrade a coordinator. \
                  Otherwise stop every node, and start them all on this build",
                 ClusterVersion::OLDEST
