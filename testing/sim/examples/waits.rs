@@ -10,10 +10,11 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 use anyhow::{Context, Result};
 use ledgerline_history::Ask;
 use ledgerline_model::status::{Histogram, Work};
-use ledgerline_model::{NodeId, ReadRequest, Topology, doc, json::Canonical};
+use ledgerline_model::{Basis, NodeId, Outcome, Query, ReadRequest, Timestamp, Topology};
+use ledgerline_model::{Transaction, doc, json::Canonical, ledger};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::{Coordinator, Shard};
-use ledgerline_protocol::{ToCoordinator, ToShard};
+use ledgerline_protocol::{RequestId, Response, ToCoordinator, ToShard};
 use ledgerline_sim::{Dice, Pace, Setup, Shape, Sim, clients::ops, ms, us};
 
 const WARM_UP_MS: u64 = 1_200;
@@ -39,7 +40,7 @@ fn main() -> Result<()> {
     let mut sim = Sim::formed(setup, Dice::new(1))?;
     sim.run_for(ms(1_000));
     (sim.cluster.packets.cost, sim.cluster.keeps_frames_whole) = (packet, true);
-    let mut load = Load { dice: Dice::new(2), rate, sent: 0 };
+    let mut load = Load { dice: Dice::new(2), rate, sent: 0, reads: Vec::new(), sales: Vec::new() };
     load.run(&mut sim, WARM_UP_MS);
 
     let counts = Rc::new(RefCell::new(BTreeMap::<_, u64>::new()));
@@ -49,12 +50,14 @@ fn main() -> Result<()> {
         false
     }));
     let (before, packets) = (histograms(&mut sim), sim.cluster.packets);
+    load.sales.clear();
     load.run(&mut sim, MEASURED_MS);
-    for (name, now) in histograms(&mut sim) {
-        let times = now.since(&before[name]);
+    let inside =
+        histograms(&mut sim).into_iter().map(|(name, it)| (name.into(), it.since(&before[name])));
+    for (name, times) in inside.chain(load.waits(&sim)) {
         let (count, p99) = (times.count(), times.quantile(0.99).unwrap_or_default());
         println!(
-            "{name:16} {count:7} mean {:8.2?} p99 {p99:8.1?}",
+            "{name:24} {count:7} mean {:8.2?} p99 {p99:8.1?}",
             times.sum() / count.max(1) as u32
         );
     }
@@ -71,30 +74,74 @@ struct Load {
     dice: Dice,
     rate: u64,
     sent: u64,
+    reads: Vec<RequestId>,
+    /// Each with whether it is interactive.
+    sales: Vec<(RequestId, bool)>,
 }
 
 impl Load {
     /// One buyer in twelve wants a seat that another has just asked for, and there is a read for every ten.
+    /// One in fifty is interactive. Of those, a tenth want a seat that was sold before their snapshot, and a tenth after it.
     fn run(&mut self, sim: &mut Sim, for_ms: u64) {
         let (topology, until) = (sim.setup.topology.clone(), sim.now() + ms(for_ms));
         while sim.now() < until {
             self.sent += 1;
             let back = if self.dice.percent(8) { self.dice.u64(1..=self.rate / 20) } else { 0 };
+            let snapshot = self.old_snapshot(sim).filter(|_| self.sent.is_multiple_of(50));
+            let back = match self.sent % 500 {
+                0 => (self.rate / 2) | 1,
+                250 => (self.rate / 10) | 1,
+                _ => back,
+            };
             let seat = self.sent.saturating_sub(back);
             let (block, seat) = (format!("block-{}", seat % 2_000), seat.to_string());
             if self.sent.is_multiple_of(10) {
                 let read = ReadRequest { snapshot: None, reads: vec![ops::get(&block, "0")] };
-                sim.send(topology.coordinators()[11], Ask::Read(read), ms(5_000));
+                self.reads.push(sim.send(topology.coordinators()[11], Ask::Read(read), ms(5_000)));
             }
             let account = ops::open(&format!("buyer-{}", self.sent), false);
             let order = format!("\"{:0640}\"", self.sent);
             let order = doc::Change::Put(Canonical::trusted(&order).into());
             let order = ops::doc(&format!("buyer-{}", self.sent), "order", order, None);
-            let sale = sim.transaction(vec![ops::take(&block, &seat, "sold"), account, order]);
-            let group = topology.decision_group_of(sale.id().expect("it is a commit"));
-            sim.send(topology.group(group).members[0], sale, ms(5_000));
+            let basis = snapshot.map(|snapshot| {
+                let balance = ledger::Query::Balance {
+                    account: format!("buyer-{}", self.sent).as_str().into(),
+                };
+                Basis::new(
+                    snapshot,
+                    vec![ops::get(&block, &seat), ops::read(Query::Ledger(balance))],
+                )
+            });
+            let (id, ops) = (sim.new_id(0), vec![ops::take(&block, &seat, "sold"), account, order]);
+            let sale = sim.history.add(Transaction { id, ops, basis });
+            let leader = topology.group(topology.decision_group_of(id)).members[0];
+            self.sales.push((sim.send(leader, sale, ms(5_000)), snapshot.is_some()));
             sim.run_for(us(1_000_000 / self.rate));
         }
+    }
+
+    /// That of a read which was sent 0.2 s ago.
+    fn old_snapshot(&self, sim: &Sim) -> Option<Timestamp> {
+        match sim.response(*self.reads.iter().nth_back(self.rate as usize / 50)?)? {
+            Response::Read(it) => Some(it.snapshot),
+            _ => None,
+        }
+    }
+
+    /// What the buyers who have been answered have waited, by their kind and their outcome.
+    fn waits(&self, sim: &Sim) -> BTreeMap<String, Histogram> {
+        let mut waits = BTreeMap::<_, Histogram>::new();
+        for &(sale, is_interactive) in &self.sales {
+            let call = sim.history.call(sale);
+            let Some((answered, Response::Decided(outcome))) = &call.answer else { continue };
+            let end = match outcome {
+                Outcome::Committed(_) => "won".into(),
+                Outcome::Aborted { reason, .. } => format!("{reason:?}"),
+            };
+            let name = format!("{} {end}", if is_interactive { "read," } else { "plain," });
+            waits.entry(name).or_default().record(answered.at - call.sent.at);
+        }
+        waits
     }
 }
 
