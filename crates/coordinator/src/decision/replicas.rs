@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use ledgerline_model::{GroupId, Term, Timestamp};
 use ledgerline_protocol::work::{Allowance, Work};
-use ledgerline_protocol::{Clock, Moment, probe};
+use ledgerline_protocol::{Clock, Moment, Tuning, probe};
 use ledgerline_replica::{Done, Replica};
 use ledgerline_storage::{Fault, Job, Lane};
 
@@ -25,6 +25,9 @@ use crate::Shared;
 
 /// A replica's tick. One that is lent for so long is taken back, so that it misses none.
 const LONGEST_LOAN: Duration = Duration::from_millis(25);
+
+/// The groups together have as long a beginning as so many have, which is how many share a client's ids at first.
+const YOUNG_LOGS: usize = 2;
 
 pub struct DecisionReplicas {
     /// In the order of their groups.
@@ -142,7 +145,16 @@ impl DecisionReplicas {
                 seat.due = Moment::default();
             }
         }
+        shared.has_outgrown_its_beginning =
+            shared.has_outgrown_its_beginning || self.have_outgrown_their_beginning(&shared.tuning);
         Ok(())
+    }
+
+    /// Until then every member logs whole bodies, and keeps them for a first reader. If each of many groups had a beginning
+    /// of its own, a new cluster would write five times its usual bytes for its first million checkouts.
+    fn have_outgrown_their_beginning(&self, tuning: &Tuning) -> bool {
+        let seen = self.here().map(|it| it.replica.lender.trail.pushed_bytes());
+        seen.sum::<usize>() >= YOUNG_LOGS * tuning.catch_up_bytes
     }
 
     /// Ends a turn. `flush` takes the output of a replica that has had one, and says when it needs the next.

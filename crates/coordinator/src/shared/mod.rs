@@ -51,7 +51,7 @@ pub struct Shared {
     pub directory: Directory,
     /// The latest layout of any node that has called, and that some coordinator's layout lacked.
     pub forgotten: LayoutMark,
-    /// Some decision group's log is too long to be kept for the change feed unasked. So no group need keep its beginning.
+    /// The decision groups' logs are too long to be kept for the change feed unasked. So no group need keep its beginning.
     pub has_outgrown_its_beginning: bool,
     pub notebook: notebook::Notebook,
     pub open_groups: OpenGroups,

@@ -186,6 +186,11 @@ impl Trail {
         self.pushed_bytes >= self.catch_up_bytes
     }
 
+    /// How much log it has seen since the replica started.
+    pub fn pushed_bytes(&self) -> usize {
+        self.pushed_bytes
+    }
+
     /// Whether the checkpoint that has begun would have entries written which a reader is about to release.
     pub fn awaits_reader(&self) -> bool {
         (1..self.checkpoint_index).contains(&self.wanted.after_index)

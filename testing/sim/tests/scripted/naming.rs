@@ -406,3 +406,21 @@ fn a_shard_halts_if_an_operator_goes_on_with_too_few_pieces_of_its_commits() -> 
     })?;
     probes::demand("a commit's bodies are lost")
 }
+
+#[test]
+fn many_groups_together_have_as_long_a_beginning_as_two() -> Result<()> {
+    let orders_until_a_parcel = |decision_groups| {
+        let shape = Shape { coordinators: 12, replicas: 12, decision_groups, ..Shape::default() };
+        let mut script = Script::with(Setup { tuning: setup().tuning, ..Setup::steady(shape) });
+        let mut orders = 0;
+        while !has_happened(NAMED) {
+            script.add_an_order(orders)?;
+            orders += 1;
+            ensure!(orders < CATCH_UP_BYTES, "no commit has named a parcel");
+        }
+        script.finish().map(|()| orders)
+    };
+    let (of_two, of_many) = (orders_until_a_parcel(2)?, orders_until_a_parcel(8)?);
+    ensure!(of_many.abs_diff(of_two) < of_two / 2, "{of_many} orders, against {of_two}");
+    Ok(())
+}
