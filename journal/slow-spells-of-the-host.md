@@ -99,8 +99,8 @@ Switches were dealt anew for each second, as in [the last tuning](tuning-the-pea
 
 ## Losers
 
-An interactive loser's median steps were 3.7, 42, the workload's pause of 10, 3.3 and 32, in a run whose plain commits took 32. So the reads are short already, and **the p99 is two commits and 17 ms**.
-The first commit is the longer, probably because it meets the winner's intent. Even in memory that comes to 53. Fifty needs a commit of 16 ms, and [no step has that much to give](where-the-time-goes.md#one-machine).
+An interactive loser's median steps were 3.7, 42 with the workload's pause of 10, 3.3 and 32, in a run whose plain commits took 32. So the reads are short already, and **the p99 is two commits and 17 ms**.
+We first counted that pause twice, and [took the first commit for the longer](a-head-start-for-losers.md). Even in memory that comes to 53. Fifty needs a commit of 16 ms, and [no step has that much to give](where-the-time-goes.md#one-machine).
 
 ## What is left
 
