@@ -68,6 +68,7 @@ impl Coordinator {
         let is_home =
             |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(self.me));
         let has_rivals = topology.coordinators().iter().filter(|it| is_home(it)).count() > 1;
+        waves.has_rivals = has_rivals;
         let leaders =
             self.decision_replicas.here().filter_map(|it| it.fullness(tuning, contention));
         let Some(fullness) = leaders.reduce(Fullness::max) else { return };

@@ -19,6 +19,7 @@
 //! Among [many busy groups](super::company), a small wave is paced like a large one, and a full thread has long ticks.
 //!
 //! A tick that has a parcel also leaves the members' logs time to sync it (`journal/tuning-the-peak.md`).
+//! Where many busy groups' members share one disk, ticks grow until that keeps up with their syncs (`journal/many-groups-on-one-disk.md`).
 
 use std::{mem, time::Duration};
 
@@ -51,6 +52,10 @@ const COMPANY_STRETCH: f64 = 2.5;
 const SYNCS_WITH_A_PARCEL: u32 = 6;
 /// For their sake a tick is up to so many times as long. At twice, the waits grew again.
 const MOST_FOR_SYNCS: f64 = 1.5;
+/// Each tick of each group takes four syncs on every member, so on a shared disk only longer ticks make syncs quick again.
+/// A tick there lasts so many syncs, and is up to so many times as long.
+const SYNCS_ON_A_SHARED_DISK: u32 = 10;
+const MOST_FOR_A_SHARED_DISK: u32 = 8;
 /// Between two entries for distant votes, as a share of the tick. At 0.3 no wait was shorter.
 const ENTRY_GAP: f64 = 0.45;
 /// Writes that may be made between two waves, for messages that are wanted soon.
@@ -70,6 +75,10 @@ pub struct Waves {
     /// Whether the cluster's version allows them in frames.
     pub has_sequels: bool,
     pub company: Company,
+    /// Other coordinators run on this machine.
+    pub has_rivals: bool,
+    /// A moving average of those of the logs that this node leads.
+    usual_sync: Duration,
     /// At least one.
     stretch: f64,
     /// What the logs need of the next tick, if its wave has a parcel.
@@ -152,6 +161,8 @@ impl Waves {
             distance: Distance::default(),
             has_sequels: false,
             company: Company::Few,
+            has_rivals: false,
+            usual_sync: Duration::ZERO,
             stretch: 1.0,
             syncs_take: Duration::ZERO,
             is_roomy: false,
@@ -229,6 +240,11 @@ impl Waves {
     /// The next wave has a parcel, for a log whose syncs take about this long.
     pub fn note_parcel(&mut self, sync: Duration) {
         self.syncs_take = self.syncs_take.max(sync * SYNCS_WITH_A_PARCEL);
+    }
+
+    /// To be called once for each wave, with the latest of a leader's.
+    pub fn note_sync(&mut self, sync: Duration) {
+        self.usual_sync = (self.usual_sync * 7 + sync) / 8;
     }
 
     pub fn note_reply(&mut self, from: NodeId) {
@@ -390,7 +406,11 @@ impl Waves {
     fn begin_tick(&mut self, now: Moment) {
         let (shards, messages) = (self.recipients.len() as u32, self.messages as u32);
         let tick = LONGEST_TICK.min(TICK_PER_SHARD * shards + TICK_PER_MESSAGE * messages);
-        let for_syncs = mem::take(&mut self.syncs_take).min(tick.mul_f64(MOST_FOR_SYNCS));
+        let mut for_syncs = mem::take(&mut self.syncs_take).min(tick.mul_f64(MOST_FOR_SYNCS));
+        if self.has_rivals && self.company >= Company::Many {
+            let for_the_disk = self.usual_sync * SYNCS_ON_A_SHARED_DISK;
+            for_syncs = for_syncs.max(for_the_disk.min(tick * MOST_FOR_A_SHARED_DISK));
+        }
         let is_long = self.company == Company::TooMany;
         if is_long {
             probe!("a tick is long, since the thread is full of many groups' ticks");

@@ -160,6 +160,7 @@ impl DecisionLeader {
             && cx.now >= self.parcelling.thrift.resumes_at
             && !self.is_followed(cx)
             && cx.replica.can_propose_parcel();
+        cx.shared.waves.note_sync(cx.replica.recent_write());
         let Parcelling { gathered, round, open, sync, .. } = &mut self.parcelling;
         let bytes = gathered.len();
         if is_on && bytes >= cx.shared.tuning.parcel_bytes {

@@ -265,3 +265,16 @@ fn only_a_full_thread_among_many_groups_has_a_long_tick_with_room_for_a_larger_w
         assert_eq!(waves.next_wave(), Some(if stretch > 1.0 { end } else { START }));
     }
 }
+
+#[test]
+fn only_many_groups_on_one_machine_have_ticks_that_follow_its_syncs_and_that_is_bounded() {
+    let tick = |company, has_rivals, sync_us| {
+        let mut waves = Waves { company, has_rivals, ..Waves::new(&Tuning::default()) };
+        (0..200).for_each(|_| waves.note_sync(Duration::from_micros(sync_us)));
+        (0..99).for_each(|to| waves.hold(NodeId(to), finish(COMMIT, false)));
+        release(&mut waves, START);
+        (waves.tick.as_secs_f64() * 1e4).round() / 10.0
+    };
+    assert_eq!([100, 3_000, 900_000].map(|it| tick(Company::Many, true, it)), [5.5, 30.0, 44.0]);
+    assert_eq!([tick(Company::Few, true, 3_000), tick(Company::Many, false, 3_000)], [5.5; 2]);
+}
