@@ -54,6 +54,7 @@ The code of a design that lost is often a patch beside its page.
 - [Slow spells of the host, and what else the peak waits for](slow-spells-of-the-host.md)
 - [Flushes that fall behind, and bytes that were not cut](flushes-that-fall-behind.md)
 - [A head start for losers, and what else the coordinators were tried for](a-head-start-for-losers.md)
+- [Many groups on one disk](many-groups-on-one-disk.md)
 - [Reads without a confirmation](reads-without-a-confirmation.md)
 - [Interactive transactions keep nothing on the servers](interactive-transactions.md)
 - [Telling an interactive buyer "taken" at once](conditions-first.md)

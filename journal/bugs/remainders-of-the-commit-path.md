@@ -13,7 +13,7 @@ The fix is that page's step D, in which a lender rebuilds parcels. That would al
 
 ## Ids of an application's own making
 
-**What a user sees.** With all twelve coordinators on one disk, callers that make their own ids get far less than the peak. On a crowded machine, buyers gave up at 0.6 of it, and 10,000 checkouts a second made 32,000 syncs.
+**What a user sees.** With all twelve coordinators on one disk, callers that make their own ids wait longer than others. In [short runs](../many-groups-on-one-disk.md), the median was 68 to 92 ms at 0.6 of the peak. At the whole peak it was 177, the p99 was over 2 s, and two buyers gave up.
 
 **What to do.** Let the client make the ids, or give `init` `--decision-groups 4`, as c05bddb9 did.
 
