@@ -116,10 +116,12 @@ impl SeatMap {
         prospect
     }
 
-    /// The keys of the run that an undecided write would make `from`.
+    /// The keys of the run that are `from` only if an undecided write commits. One that is so either way is not passed over.
     pub fn being_freed(&mut self, run: &Run) -> impl Iterator<Item = Text> {
         let places = if self.freeing > 0 { self.places_of(run) } else { 0..0 };
-        places.filter(|&it| self.has(it, |word| word.freed)).map(|it| self.rows.key_at(it))
+        places
+            .filter(|&it| self.has(it, |word| word.freed & !word.free))
+            .map(|it| self.rows.key_at(it))
     }
 
     /// Whether all of it is committed as `from`, with no undecided write.

@@ -116,7 +116,7 @@ proptest! {
             let possible = free.iter().chain(freed()).cloned().collect();
             // So few that the pick passes them all.
             for may_pass in [|_: &str| false, |key: &str| key.ends_with(['1', '4', '7', '8'])] {
-                let open = free.iter().filter(|it| !writes.contains_key(*it)).chain(freed().filter(|it| !may_pass(it)));
+                let open = free.iter().filter(|it| !writes.contains_key(*it)).chain(freed().filter(|it| free.contains(*it) || !may_pass(it)));
                 let first = best(&open.filter(|it| !is_marked(it)).cloned().collect(), count).map(Text::from);
                 let otherwise = best(&possible, count).map_or(Prospect::NoneLeft, |_| Prospect::Undecided);
                 prop_assert_eq!(map.prospect_passing(count, &may_pass), first.map_or(otherwise, Prospect::Open));

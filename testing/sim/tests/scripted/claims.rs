@@ -228,6 +228,25 @@ fn a_claim_whose_refund_aborts_waits_for_none_that_came_after_it() -> Result<()>
     script.finish()
 }
 
+#[test]
+fn but_passes_over_no_free_seat_that_a_later_write_leaves_as_it_was() -> Result<()> {
+    for others in [vec![], vec![ops::open("ann", false)]] {
+        let mut script = Script::with_two_decision_groups().with_seats("2 5")?;
+        script.hold(|(_, to), it| it.is_prepare() && to == PAYMENTS[0]);
+        script.ask_in(C2, vec![free("1"), bad_payment()], 15);
+        let payment = std::mem::take(&mut script.cluster.held);
+        let call = script.ask_in(C0, [vec![claim(1)], others].concat(), 15);
+        script.ask_in(C0, vec![free("2"), ops::open("bob", false)], 15);
+        payment.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
+        script.run_for(ms(30));
+        script.release();
+        script.run_for(ms(100));
+        script.expect_told(call, got("2"))?;
+        script.finish()?;
+    }
+    Ok(())
+}
+
 /// The payment goes first, so the seats' branch is sent only when their shard has another leader.
 #[test]
 fn a_deposed_leaders_pick_is_not_kept_for_its_successor() -> Result<()> {
