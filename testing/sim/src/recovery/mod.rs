@@ -10,8 +10,8 @@ mod waiting;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_model::status::{Standing, Work};
-use ledgerline_model::{Group, NodeId};
+use ledgerline_model::status::{Standing, StorageStats, Work};
+use ledgerline_model::{Group, GroupId, NodeId};
 use ledgerline_protocol::{Admin, Message::Shard, Response, ToShard};
 use ledgerline_storage::Lane;
 
@@ -71,17 +71,41 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
     let topology = sim.setup.topology.clone();
     all_within_five_seconds(sim)?;
     for group in topology.groups() {
-        let digests = sim.wait(PATIENCE, |sim| {
-            let group = &sim.cluster.topology.group(group.id).clone();
+        let digests = await_digests(sim, group.id)?;
+        ensure!(are_equal(&digests), "the replicas of {} differ: {digests:x?}", group.name);
+    }
+    Ok(())
+}
+
+/// Some seeds' chunks are so small that one copy of a table takes longer than the patience. So the wait goes on
+/// while a copy has had ten chunks a second, and has not yet fetched more than the table has.
+fn await_digests(sim: &mut Sim, id: GroupId) -> Result<Vec<u64>> {
+    let most = |sim: &mut Sim, figure: fn(&StorageStats) -> u64| {
+        let members = sim.cluster.topology.group(id).members.into_iter();
+        let figures = members.filter_map(|it| Some(figure(&sim.cluster.replica(it, id)?.storage)));
+        figures.max().unwrap_or(0)
+    };
+    let fetched = |it: &StorageStats| if it.is_hollow { it.snapshot_bytes_received } else { 0 };
+    let least_step = 10 * PATIENCE.as_secs() * sim.setup.tuning.chunk_bytes as u64;
+    let mut before = 0;
+    loop {
+        let result = sim.wait(PATIENCE, |sim| {
+            let group = &sim.cluster.topology.group(id).clone();
             if group.is_retired {
                 return Ok(Vec::new());
             }
             vouch_if_in_doubt(&mut sim.cluster, group);
             digests(&mut sim.cluster, group)
-        })?;
-        ensure!(are_equal(&digests), "the replicas of {} differ: {digests:x?}", group.name);
+        });
+        if result.is_ok() {
+            return result;
+        }
+        let so_far = most(sim, fetched);
+        if !(before + least_step..most(sim, |it| it.table_disk_bytes)).contains(&so_far) {
+            return result;
+        }
+        before = so_far;
     }
-    Ok(())
 }
 
 /// Takes away the disks of a majority of a group. Nobody can know what the rest are missing, so
