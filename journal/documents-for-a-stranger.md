@@ -32,3 +32,19 @@ A cluster that `f7c2f21` had made was upgraded, split, given new keys, and broug
 | `/v1/status` has three members. | It has `layout` too, and each node's host and zone. |
 
 We had taken Rust 1.93 for the least version, because the allocator needs it. Four locked dependencies need 1.95.
+
+## Cutting the manual by a quarter
+
+At `710a353a`, `docs/` had 41,500 words, and it now has 31,000. Little of the excess was history. Most of it repeated what the program says by itself, or gave thresholds that no user can act on.
+
+| what went | where it is |
+|---|---|
+| The causes of 22 waits, and the flag for each risk of a vouch | `status` and `vouch` print them. |
+| Options, and the bodies of operators' calls | `--help` and `/openapi.json`. We had guessed that the latter also described the answers of `/v1/status` and `/v1/locks`. It does not, so those stayed. |
+| Ticks and parcels, set-aside files, the parts of the memory budget, and clocks that are not heard | The coordinator's and the storage crate's pages, and [the page on dates](dates.md#when-too-few-clocks-are-heard): about 800 words in all. |
+| The pointers to code for the rarer failures | Those modules' own comments |
+
+**The check.** A script listed each sentence of `c05bddb9`'s manual whose words no present sentence mostly has, and the editor read that list. The first cut had dropped over a dozen promises and conditions, such as that no minority of clocks can keep an id for ever. They were put back.
+A secure cluster of six loopback hosts was then installed, grown, split, archived and restored by the pages' commands. One example named the wrong nodes. Neither check was independent.
+
+**Release numbers.** Every release so far called itself 0.1.0. The manual now calls them 0.1 to 0.4, and only the changelog maps those to commits.

@@ -1,6 +1,6 @@
 # With a dead machine, slow disks miss the five seconds sooner
 
-**What you would see.** With syncs of about 120 ms or more, sales take over 5 s to resume after a power cut that kills a machine. On crowded cores, twelve coordinators take about 5 s with syncs of 80 ms, counted from the processes' start.
+**What you would see.** With syncs of about 120 ms or more, sales take over 5 s to resume after a power cut that kills a machine. With syncs of 80 ms, `ordinary-failures.py` missed the 5 s in three runs of three on `9424c5dd` and 32 cores: 5.3 and 5.8 s on a quiet host, and over 8 s on a busy one.
 
 **What to do.** Use quicker disks.
 
