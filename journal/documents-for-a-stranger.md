@@ -41,7 +41,7 @@ At `710a353a`, `docs/` had 41,500 words, and it now has 31,000. Little of the ex
 |---|---|
 | The causes of 22 waits, and the flag for each risk of a vouch | `status` and `vouch` print them. |
 | Options, and the bodies of operators' calls | `--help` and `/openapi.json`. We had guessed that the latter also described the answers of `/v1/status` and `/v1/locks`. It does not, so those stayed. |
-| Ticks and parcels, set-aside files, the parts of the memory budget, and clocks that are not heard | The coordinator's and the storage crate's pages, and [the page on dates](dates.md#when-too-few-clocks-are-heard): about 800 words in all. |
+| Ticks and parcels, set-aside files, the parts of the memory budget, and clocks that are not heard | The coordinator's and the storage crate's pages, and [the page on dates](dates.md#when-too-few-clocks-are-heard): about 700 words in all. |
 | The pointers to code for the rarer failures | Those modules' own comments |
 
 **The check.** A script listed each sentence of `c05bddb9`'s manual whose words no present sentence mostly has, and the editor read that list. The first cut had dropped over a dozen promises and conditions, such as that no minority of clocks can keep an id for ever. They were put back.
