@@ -1,6 +1,6 @@
 # Fourteen planted bugs that survived
 
-A whole `cargo xtask plant` on `710a353a` missed these. No code of the nodes changed for them, no plant was dropped, and no test lost a step or a demand. **This has had no review yet.**
+A whole `cargo xtask plant` on `710a353a` missed these. No code of the nodes changed for them, no plant was dropped, and no test lost a step or a demand.
 
 | plant | why it survived | now |
 |---|---|---|
@@ -22,3 +22,6 @@ Two more, `log-admits-an-older-term` and `outline-admits-an-older-term`, named a
 The next whole run, with these changes, caught 578 of 579, and every control passed. It missed the new `new-group-drops-its-first-entries`: the added group logged four entries in that script's minute, which any group keeps. The script now has five elections too.
 
 **Seen on the way, and not followed up.** With 100 KiB free or less, a follower of the catalog takes a checkpoint in that scene with no mistake planted, although its trail has no room. So [that fix](../bugs/full-majority-leaves-a-gap.md) holds there only through the leader's log. A change of leader while both disks are full was not tried.
+
+**Review,** from reading, by a model that did not write it. Every old scene still runs with its demands, and the new scripts pass. The reviewer did not run the plants.
+The first row's plants now remove both halves. None removes only the half about a first copy's table, so nothing shows that a test guards that.

@@ -5,4 +5,4 @@ It now takes the content that has a claim, if only one has.
 
 **Is it as strict?** Stricter: that transaction is now checked as bound. The seed passes, though its run has changed too.
 
-**Review.** None yet.
+**Review,** from reading, by a model that did not write it. Stricter. An id with two claims stays open, as it was. One with seats and no claim among its contents is now closed, and so fails in `claims::committed`. No unit test reaches the new lines.

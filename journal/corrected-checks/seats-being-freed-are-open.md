@@ -12,4 +12,5 @@ The test of real processes lost its mark, and moved to `tests/test_claims.py`. T
 
 **Is it as strict?** Yes, and the model is stricter.
 
-**Review.** None yet.
+**Review,** from reading, by a model that did not write it. The three tests are as strict for the new rule, and the model is stricter. But the property test copied a fault of that rule: it let a pick pass over a seat that was free already.
+The reviewer mended [the rule](../bugs/claim-misses-a-refund.md) and that one line of the test, which now demands such a seat. That change has had no review of its own.

@@ -129,5 +129,7 @@ The fault removes each host in good order, so it does not cover hosts that die f
 The clients of `claims.go` run beside the old ones in every run, and add about 300 transactions a second. With `CHANGE`, half of the carts also claim seats. They draw nothing from the faults' seed.
 The other additions need their own settings, and no limit of time changed. `trapOfFive` became `trap`, which chooses the same nodes of five.
 
-**One check accepts more, and has had no review yet.** In the first rolling upgrade, one commit of 260,500 calls got 429, "this node is leaving", because SIGTERM came while its body was arriving. `answers` knew no 429.
+**One check accepts more.** In the first rolling upgrade, one commit of 260,500 calls got 429, "this node is leaving", because SIGTERM came while its body was arriving. `answers` knew no 429.
 The documents have it: "send it again", and it changed nothing. `answers` now accepts a 429 only from a node that is obeying SIGTERM at that time, and demands that an id which was only ever turned away so has not committed. A planted violation shows each half.
+
+**Review,** from reading, by a model that did not write it. The old check was wrong, and the new one accepts no more than the documents allow. The 429 must have no outcome, and its call must overlap that node's SIGTERM, which another check bounds at 1.5 s. Reads and batches get the same allowance.

@@ -10,4 +10,5 @@ These tests changed because what they test did. None had been failing by its own
 | `test_every_seat_map_was_once_true_and_the_last_is_now` | It builds the maps from the changes, and checks that each is one. |
 | `test_a_slow_disk_is_named`, and the other explanations | They also check the new words. The test of permissions allows `in_line` beside a key, and forbids it otherwise. |
 
-There has been no review.
+**Review,** from reading, by a model that did not write it. As strict. The cursor keeps both of its tests, and the endings check the rows before the message. The mock provider accepts only a step that it has done before, which the guide asks of a real one.
+A refund before its capture is still refused. The reviewer added two endings and one honest text, which failed until the scanner was mended.
