@@ -87,7 +87,7 @@ fn await_digests(sim: &mut Sim, id: GroupId) -> Result<Vec<u64>> {
     };
     let fetched = |it: &StorageStats| if it.is_hollow { it.snapshot_bytes_received } else { 0 };
     let least_step = 10 * PATIENCE.as_secs() * sim.setup.tuning.chunk_bytes as u64;
-    let mut before = 0;
+    let mut before = most(sim, fetched);
     loop {
         let result = sim.wait(PATIENCE, |sim| {
             let group = &sim.cluster.topology.group(id).clone();
