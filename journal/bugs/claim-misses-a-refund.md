@@ -19,7 +19,7 @@ If the intent aborts, the pick chooses again, and passes over intents that arriv
 
 **Cost.** While a refund is in doubt, the one claim that is given its seats waits, and gets `busy` after two seconds. So a lone buyer is not served in that block, where he used to get worse seats. Its reads wait too.
 
-**The first fix left a case.** It also passed over a *free* seat whose later intent would leave it free, as when stock is loaded again. An independent test saw that in 10 of 9,262 claims.
+**The first fix left a case.** It also passed over a *free* seat whose later intent would leave it free, as when stock is loaded again. [An independent test](../runs/a-last-look-claims-sql-and-traces.md) saw that in 10 of 9,262 claims.
 Such a seat is free however the intent ends, so it is now suggested at once, and the bound puts wait for it as any others do.
 
 **What remains.** A claim can pass over the seats of a rival whose *abort* has been acknowledged, until the shard has heard of it. To the shard that is a sale like any other, and waiting for those would sell one run for each commit's time. The reference says so.

@@ -18,7 +18,7 @@ They still count as lost to an operator and to a roll call [until every peer has
 | Move nobody, as c05bddb9 does | Two losses would wait for an operator again. |
 
 **Evidence.** Of 60 random runs in the simulator, 3 needed an operator. Each had three coordinators that had all restarted, one empty disk and two rebooted ones. That [waits without any move too](rebooted-replica-waits.md).
-The runs on real processes were not repeated.
+[On real processes](../runs/a-last-look-claims-sql-and-traces.md), all seven runs with six coordinators then served. With three, the shard itself waited in four of five.
 
 **What remains,** by reading. A newcomer that has accepted the founder's invitation can no longer inherit, and counts as lost until it has the founder's entry. A power cut in that moment which also takes the survivor's disk leaves one replica to answer the roll calls, and needs a vouch.
 

@@ -19,4 +19,5 @@ On unchanged nodes the seed fails without the change and passes with it.
 **Is it as strict?** A run that passed takes the same course. Any other holder, and any timer that is older, fails as before.
 The seed has not failed since `e2313526`, since other changes have shifted it, and no script reaches this path. So the change is shown only by reading.
 
-**Review.** None yet.
+**Review,** from reading, by a model that did not write it. Both old demands were wrong, and each allowance is one that a like case already had. The first needs a shrunken room and a stuck group, and the second ends 250 ms after the timer took its keys.
+Unlike the allowance at the deadline, the second does not ask whether the run is throttled, only whether the time is used up. It still has no test.
