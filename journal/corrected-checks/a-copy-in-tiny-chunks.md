@@ -8,3 +8,6 @@ Seeds 649637260330 of `limits` and 649637260458 of `slog` failed because a repli
 
 **Review,** by a model that did not write it. The old check was wrong, and the wait is bounded. But the first minute was credited with all that the replica had ever fetched, so a copy that stood still for that minute got a second.
 The reviewer had it count from the start of the wait, and both seeds still pass. No test shows that a stalled copy fails.
+
+**Changed again after that review, and less strict.** Ten chunks a second was a guess. Seed 700495016282 of `cold` then failed with a steady nine, of 1,086 bytes each, on slow machines.
+The crawl that the check should catch is one that only repeated requests keep going, which is five a second. So it now wants six.

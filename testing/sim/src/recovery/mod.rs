@@ -78,7 +78,8 @@ pub fn converges(sim: &mut Sim) -> Result<()> {
 }
 
 /// Some seeds' chunks are so small that one copy of a table takes longer than the patience. So the wait goes on
-/// while a copy has had ten chunks a second, and has not yet fetched more than the table has.
+/// while a copy is quicker than the five chunks a second that repeated requests alone would bring, and has not yet fetched
+/// more than the table has.
 fn await_digests(sim: &mut Sim, id: GroupId) -> Result<Vec<u64>> {
     let most = |sim: &mut Sim, figure: fn(&StorageStats) -> u64| {
         let members = sim.cluster.topology.group(id).members.into_iter();
@@ -86,7 +87,7 @@ fn await_digests(sim: &mut Sim, id: GroupId) -> Result<Vec<u64>> {
         figures.max().unwrap_or(0)
     };
     let fetched = |it: &StorageStats| if it.is_hollow { it.snapshot_bytes_received } else { 0 };
-    let least_step = 10 * PATIENCE.as_secs() * sim.setup.tuning.chunk_bytes as u64;
+    let least_step = 6 * PATIENCE.as_secs() * sim.setup.tuning.chunk_bytes as u64;
     let mut before = most(sim, fetched);
     loop {
         let result = sim.wait(PATIENCE, |sim| {
