@@ -1,6 +1,6 @@
 # Figures of earlier builds, up to `62fbd677`
 
-The manual gave these until [the last timings](../../docs/benchmarks.md) replaced them.
+The manual gave these until [the last timings](the-last-timings.md) replaced them.
 
 Settings are the defaults, with fsync on. Unless stated otherwise, one 32-core virtual machine with one disk ran everything, over loopback without TLS:
 the servers on 24 cores, and the load generator on 8. Its speed drifts by up to 40% with its host's other tenants.
