@@ -48,3 +48,5 @@ The listening overlaps the elections. The last two seconds are still not traced:
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
 
 **Checked.** An independent check read the removal of spare files, and found no fault. It killed a leader ten times among 2,125 large commits, with no damage or wrong read, but did not confirm that a file was removed in that run.
+
+**With groups of twelve** and TLS, at 0.8 of the peak on 24 cores, [outcomes took 8.2 and 10.1 s](../runs/the-promises-on-twelve.md#what-failed-at-08-of-the-peak).

@@ -11,3 +11,6 @@ The reviewer had it count from the start of the wait, and both seeds still pass.
 
 **Changed again after that review, and less strict.** Ten chunks a second was a guess. Seed 700495016282 of `cold` then failed with a steady nine, of 1,086 bytes each, on slow machines.
 The crawl that the check should catch is one that only repeated requests keep going, which is five a second. So it now wants six.
+
+**Second review,** from reading, by another model. Accepted. Six has a reason where ten had none, though it was chosen after a failure. A copy that stands still or lives on repeats alone still fails, and the table's size still bounds the wait.
+But a fault that slows a copy to between six and ten chunks a second now passes, and the margin above five is thin. Still no test shows that a crawling copy fails.

@@ -62,6 +62,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The peak after resting flushes](the-peak-after-resting-flushes.md)
 - [Figures of earlier builds, up to `62fbd677`](figures-of-earlier-builds.md)
 - [A last look at claims, the SQL guard and traces](a-last-look-claims-sql-and-traces.md)
+- [The promises, on a default cluster of twelve](the-promises-on-twelve.md)
 - [The last timings, up to `945169bc`](the-last-timings.md)
 
 Three of their results have not been explained or cured:

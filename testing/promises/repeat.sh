@@ -51,8 +51,10 @@ peak) # 32 cores
     ;;
 twelve) # 24 cores. FROM is the program of the last release.
     earlier=${FROM:?set FROM to the program of the last release}
-    default=(REPLICAS=12 LAYOUT=zones SECURE=true DISK=40G)
-    load 51 "${default[@]}" FROM= RATE="${RATE:-0.5}" FAULTS='^((kill|pause|isolate):every-leader|race|storm|power:|power-but-one|old-rebooted|empty:shard|five-(emptied|isolated)|trap-five-mixed|zone-killed)'
+    default=(REPLICAS=12 LAYOUT=zones SECURE=true DISK=60G)
+    faults='^((kill|pause|isolate):every-leader|race|storm|power:|power-but-one|old-rebooted|empty:shard|five-(emptied|isolated)|trap-five-mixed|zone-killed)'
+    load 51 "${default[@]}" FROM= SHAPE=brambleway RATE=0.8 FAULTS="$faults"
+    load 53 "${default[@]}" FROM= SHAPE=brambleway RATE=0.4 FAULTS="$faults"
     load 52 "${default[@]}" FROM="$earlier" RATE=0.1 CHANGE=true FAULTS='^(split:seats&kill|split:payments&power|merge:seats&flap|refound:|zone-emptied|five-old|home:zone-isolated)'
     ;;
 *) echo "usage: repeat.sh LEDGERLINE quick|grow|change|full|peak|twelve" && exit 2 ;;
