@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::export::StoreScan;
-use ledgerline_model::{Query, Read, ReadRequest, ReadResponse, Timestamp};
+use ledgerline_model::{Answer, Query, Read, ReadRequest, ReadResponse, Timestamp};
 use ledgerline_protocol::{ReadPlan, Request, RequestId, Response};
 use ledgerline_sim::{clients::ops, ms};
 
@@ -48,5 +48,19 @@ fn accounts_are_stale_only_while_a_balance_differs() -> Result<()> {
         script.commit(C2, vec![ops::transfer(from, to, 5, None)])?;
         ensure!(scan(&mut script, "payments", snapshot)?.stale == differs);
     }
+    script.finish()
+}
+
+/// At an earlier snapshot it would also wait to learn whether it is stale, which hides the need for this wait.
+#[test]
+fn a_first_page_waits_for_a_commit_that_its_shard_has_yet_to_hear_of() -> Result<()> {
+    let mut script = Script::new();
+    script.commit(C2, vec![ops::put("gala", "a", "ann")])?;
+    script.hold(|_, sent| sent.carries_a_finish());
+    script.commit_unlogged(C2, vec![ops::put("gala", "b", "bob")])?;
+    script.run_for(ms(20));
+    script.lose_held();
+    let results = scan(&mut script, "seats", None)?.results;
+    ensure!(matches!(&results[..], [Answer::Rows(it)] if it.items.len() == 2), "{results:?}");
     script.finish()
 }
