@@ -63,6 +63,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Figures of earlier builds, up to `62fbd677`](figures-of-earlier-builds.md)
 - [A last look at claims, the SQL guard and traces](a-last-look-claims-sql-and-traces.md)
 - [The promises, on a default cluster of twelve](the-promises-on-twelve.md)
+- [Tuning, and the last checks](tuning-and-the-last-checks.md)
 - [The last timings, up to `945169bc`](the-last-timings.md)
 
 Three of their results have not been explained or cured:
