@@ -92,6 +92,35 @@ So [that recovery](../bugs/dead-machine-slows-a-recovery.md) misses its five sec
 | Ledgerline alone | 196, 140 | 2,173, 1,025 | 962, 735 |
 | Both | 137, 78 | 1,214, 920 | 143, 129 |
 
+## Without five coordinators, for longer, and beside PostgreSQL
+
+These are single runs of `945169bc`, on one machine. **The host was very busy in the first two, so neither shows that its goal is met.** There was no time to repeat them.
+
+| `peak.toml` on `brambleway` | coordinators 0 to 4 killed at the start, `--accounts 3000000 --time-scale 0.5` | `--time-scale 3` |
+|---|--:|--:|
+| The host took, %; the cores' wait, s | 34; 753 | 18; 1,477 |
+| Audits | passed | skipped by a patch, to save time |
+| Bought a second | 43,376 | 77,166 |
+| Gave up | 1,159,917 | 721,576 |
+| Median | 2,662 | 296 |
+| Generator late, p99 | 159 | 37 |
+| Oldest lock | 1,688 | 737 |
+
+In the longer run the servers' memory, every 30 s from the launch, was 21, 26, 32, 34, 34, 33, 33, 35 and 34 GB. The disk filled by 13 GB a minute, the generator's record included, so ten minutes would not fit in the 77 that were free.
+
+`cargo xtask sweep --runs 3 --peer-workers 12`, with PostgreSQL 15, was stopped at our limit of 370 s, after two runs of each system. Those passed their audits. The cores waited 11 s. Three sweeps were wanted.
+
+| | offered | bought | p99 | servers' CPU, µs | bytes | the host took, % |
+|---|--:|--:|--:|--:|--:|--:|
+| PostgreSQL | 160,000 | 144,632 | 58.2 | 71 | 6,098 | 0.01 |
+| Ledgerline | 160,000 | 144,476 | 73.3 | 122 | 4,671 | 0.13 |
+| PostgreSQL | 114,286 | 103,220 | 22.5 | 93 | 6,382 | 0.03 |
+| Ledgerline | 114,286 | 103,135 | 49.7 | 157 | 5,131 | 0.59 |
+
+`65c04b4c` had [36 and 40 ms at the higher rate](one-machine-after-pacing.md), on another machine.
+
+`hot-section`, `doors-open`, `last-tickets` and `--secure` were not run.
+
 ## Trials
 
 These had switches, and their own pages say what came of them. Only the claims' runs and the last with own ids were audited.
