@@ -45,7 +45,8 @@ The simulator is linked with thin LTO there, which took 24% off the CPU time of 
 ## Not done
 
 - 20,000 routine seeds, and 2,000 of each other story.
-- The peak for ten minutes, which would not fit on the disk, with `--secure`, or beside a feed and an archiver.
+- The peak for ten minutes, which would not fit on the disk, with `--secure`, or beside a feed and an archiver. Its one run without five coordinators lost a third of the cores to the host, and so shows nothing.
+- Three sweeps. [The one that ran](the-last-timings.md) timed out after two rates, and batched PostgreSQL was quicker at both.
 - The surge's goal, and the five bugs of overload.
 - Three runs of CI in a row within 18 minutes.
 - [One wait for an operator](../bugs/needless-two-histories.md) that `c05bddb9` met less often.
