@@ -40,7 +40,9 @@ Newly known and open: [a silent loss when half the coordinators and two replicas
 ## CI
 
 A run of `710a353a` filled a disk that had about 20 GB free, and never ended. CI's builds now have no debug information, and take 7 GB. Passed tests' folders are removed.
-The simulator is linked with thin LTO there, which took 24% off the CPU time of 64 runs, and the fixed seeds run beside the known issues.
+The simulator is linked with thin LTO there, which took 24% off the CPU time of 64 runs.
+
+With the fixed seeds beside the known issues, two fresh clones passed in 17.6 and 16.0 minutes. But one known issue's script, and then two, reached no verdict. So the seeds now run before them, and a whole run in that order has not been timed.
 
 ## Not done
 
