@@ -94,7 +94,7 @@ impl ClusterVersion {
     pub const EXPLANATIONS: Self = Self(18);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
-    pub const NEWEST: Self = Self(18);
+    pub const NEWEST: Self = Self(19);
 
     pub(crate) fn is_first(&self) -> bool {
         *self == Self::FIRST

@@ -49,20 +49,20 @@ async fn until_it_logs(cluster: &Cluster, node: NodeId, words: &str) {
 async fn a_cluster_is_upgraded_rolled_back_and_upgraded_for_good_with_no_failed_checkout() {
     let cluster = Cluster::secure().await;
     let (load, finish) = (Load::start(&cluster).await, || run(&cluster, &["upgrade", "finish"]));
-    assert!(finish().unwrap().contains("at version 18"));
+    assert!(finish().unwrap().contains("at version 19"));
     restart(&cluster, 0, NEW).await;
     assert!(finish().unwrap_err().contains("seats-0b has an older build"));
-    assert!(run(&cluster, &["status"]).unwrap().contains("18 to 19: 4 of 12 nodes"));
+    assert!(run(&cluster, &["status"]).unwrap().contains("19 to 20: 4 of 12 nodes"));
     for (number, build) in
         [(1, NEW), (2, NEW), (2, OLD), (1, OLD), (0, OLD), (0, NEW), (1, NEW), (2, NEW)]
     {
         restart(&cluster, number, build).await;
         load.sell(100).await;
     }
-    assert!(finish().unwrap().contains("at version 19"));
+    assert!(finish().unwrap().contains("at version 20"));
     assert!(!run(&cluster, &["status"]).unwrap().contains("Upgrading"));
     for node in cluster.topology().nodes() {
-        assert!(cluster.data_dir(node).join("version-19").exists());
+        assert!(cluster.data_dir(node).join("version-20").exists());
     }
     restart(&cluster, 0, NEW).await;
     let records = load.finish(&cluster).await;
@@ -81,30 +81,30 @@ async fn finishing_needs_every_node_and_then_shuts_out_the_old_build_whatever_it
     cluster.topology().nodes().filter(|&it| it != node).for_each(|it| start(&cluster, it, NEW));
     let is_missed = async || finish().is_err_and(|it| it.contains("but seats-0c does not answer"));
     until("the others to answer", is_missed).await;
-    assert!(cluster.topology().nodes().all(|it| !cluster.data_dir(it).join("version-19").exists()));
+    assert!(cluster.topology().nodes().all(|it| !cluster.data_dir(it).join("version-20").exists()));
     start(&cluster, node, NEW);
     cluster.wait_ready().unwrap();
     finish().unwrap();
 
     cluster.kill(node);
     start(&cluster, node, OLD);
-    until_it_logs(&cluster, node, "this build has only version 18").await;
+    until_it_logs(&cluster, node, "this build has only version 19").await;
     cluster.kill(node);
     fs::remove_dir_all(cluster.data_dir(node)).unwrap();
     start(&cluster, node, OLD);
-    until_it_logs(&cluster, node, "it speaks protocol version 15").await;
+    until_it_logs(&cluster, node, "it speaks protocol version 16").await;
     cluster.kill(node);
-    assert!(!cluster.data_dir(node).join("version-19").exists());
+    assert!(!cluster.data_dir(node).join("version-20").exists());
     start(&cluster, node, NEW);
     cluster.until_sound(shard, node).await;
-    assert!(cluster.data_dir(node).join("version-19").exists());
+    assert!(cluster.data_dir(node).join("version-20").exists());
     cluster.assert_replicas_equal().await;
 
     let mut archiver = std::process::Command::new(BINARY);
     archiver.args(["backup", "--cluster"]).arg(cluster.cluster_file()).arg("--to").arg(dir.path());
     let refusal = tokio::task::block_in_place(|| archiver.output()).unwrap();
     assert!(
-        String::from_utf8_lossy(&refusal.stderr).contains("needs a build of cluster version 19")
+        String::from_utf8_lossy(&refusal.stderr).contains("needs a build of cluster version 20")
     );
     assert!(!refusal.status.success());
 }
@@ -117,9 +117,9 @@ async fn finishing_is_not_rejected_once_it_has_shut_out_the_old_build() {
     cluster.wait_ready().unwrap();
     // This node stops when it fails to note the version.
     let node = cluster.group("seats-0").members[2];
-    fs::create_dir(cluster.data_dir(node).join("version-19")).unwrap();
+    fs::create_dir(cluster.data_dir(node).join("version-20")).unwrap();
     let is_shut_out =
-        || cluster.data_dir(cluster.topology().coordinators()[0]).join("version-19").exists();
+        || cluster.data_dir(cluster.topology().coordinators()[0]).join("version-20").exists();
     let all_answer = async || run(&cluster, &["status"]).is_ok_and(|it| it.contains("12 of 12"));
     until("every node to answer", all_answer).await;
     let failure = run(&cluster, &["upgrade", "finish"]).unwrap_err();
