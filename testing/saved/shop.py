@@ -72,7 +72,8 @@ def reads_of(ops: list[Json]) -> list[Json]:
         elif kind != "timer":
             place = {"store": op["store"], "partition": op["partition"]}
             reads += [{"op": f"{kind}.scan", **place}]
-            reads += [{"op": f"{kind}.get", **place, "key": op["key"]}]
+            if "key" in op:
+                reads += [{"op": f"{kind}.get", **place, "key": op["key"]}]
     return list({json.dumps(read): read for read in reads}.values())
 
 
@@ -98,6 +99,8 @@ class Shop:
 
     def send(self, request: Json) -> Json:
         outcome = self.outcomes[request["id"]] = self.ask("POST", "/v1/transactions", request)
+        # A lookup has no request from which to name an abort's place.
+        outcome.pop("at", None)
         return outcome
 
     def decide(self, ops: list[Json], **fields: object) -> Json:

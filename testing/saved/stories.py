@@ -2,7 +2,9 @@
 with every process stopped. It asserts that it has brought about what its name says."""
 
 import base64
+import itertools
 import random
+import re
 import signal
 import subprocess
 import threading
@@ -14,6 +16,9 @@ from dataclasses import dataclass
 from . import files
 from .cluster import Json
 from .shop import CARTS, Shop, doc, kv, ledger, reads_of, sale, timer, transfer
+
+# A node's compression does not look back far enough to find the repeats. The archive's does.
+NOISE = base64.b64encode(random.Random(0).randbytes(90_000)).decode()
 
 
 def open_shop(shop: Shop) -> None:
@@ -151,10 +156,8 @@ def hollow(shop: Shop) -> None:
     """A replica has copied part of a table. The decision groups have checkpoints and tables too."""
     cluster, replica = shop.cluster, "orders-0c/orders-0"
     cluster.kill(["orders-0c"])
-    # A node's compression does not look back far enough to find the repeats. The archive's does.
-    noise = base64.b64encode(random.Random(0).randbytes(90_000)).decode()
     while not cluster.replicas()["orders-0a/orders-0"]["storage"]["archive_bytes"]:
-        shop.commit([doc("put", "bulk", str(key), body=noise) for key in range(20)])
+        shop.commit([doc("put", "bulk", str(key), body=NOISE) for key in range(20)])
         shop.sell(1)
     # A restart removes the log that they have kept for it.
     cluster.kill(["orders-0a", "orders-0b"])
@@ -249,6 +252,60 @@ def grown(shop: Shop) -> Json:
     return {"archived": archived, "pinned": pinned}
 
 
+def claimed(shop: Shop) -> None:
+    """Claims have listed their seats in orders and timers, a run has a value log, and a decision
+    group has been added."""
+    cluster = shop.cluster
+
+    def claim(order: str) -> None:
+        seats = {"op": "kv.claim", "store": "seats", "partition": "block", "count": 2}
+        places = {"list_in": {"op": 1, "field": "seats"}, "release_in": 2}
+        ops = [
+            seats | places | {"from": "free", "value": order},
+            doc("put", "claims", order, body={"total": 90}),
+            timer("set", "block", order, after_ms=3_600_000, ops=[]),
+        ]
+        assert len(shop.decide(ops)["claimed"]) == 2
+
+    def has_value_log() -> bool:
+        return any(it.stat().st_nlink > 1 for it in cluster.path("orders-0a").glob("*/run-*"))
+
+    shop.commit([kv("put", "block", f"A-{number:02}", value="free") for number in range(20)])
+    claim("before")
+    cluster.command("groups", "grow", "3")
+    for turn in itertools.takewhile(lambda _: not has_value_log(), range(1000)):
+        shop.commit([doc("put", "bulk", f"{turn}/{key}", body=NOISE) for key in range(5)])
+    assert has_value_log()
+    for number in range(8):
+        claim(f"after-{number}")
+    killed(shop)
+
+
+def parcels(shop: Shop) -> None:
+    """Groups of twelve have commits whose bodies are only in parcels, and in no shard's log."""
+    cluster = shop.cluster
+
+    def named() -> int:
+        urls = [url for name, url in cluster.urls.items() if name.startswith("coordinator")]
+        metrics = "".join(cluster.http.get(f"{url}/metrics").text for url in urls)
+        return sum(map(int, re.findall(r'wait_seconds_count{.*for="parcel".*} (\d+)', metrics)))
+
+    def fill(key: str) -> None:
+        shop.commit([doc("put", "bulk", f"{key}/{it}", body=NOISE) for it in range(2)])
+
+    # A young log has no parcels.
+    while not named():
+        fill("early")
+    shop.sell(5)
+    followers = ["orders-0b", "orders-0c"]
+    cluster.send_signal(followers, signal.SIGSTOP)
+    before = named()
+    for number in range(3):
+        fill(str(number))
+    assert named() > before
+    cluster.kill(cluster.processes)
+
+
 @dataclass(frozen=True)
 class Story:
     # It may return more to be expected.
@@ -274,6 +331,8 @@ STORIES = {
     "layers": Story(layers),
     "hollow": Story(hollow, incomplete="orders-0c/orders-0"),
     "grown": Story(grown, spares=2, is_secured=True),
+    "claimed": Story(claimed, is_secured=True),
+    "parcels": Story(parcels, coordinators=12, has_commits_in_feeds=False),
     "torn": Story(torn),
     "set-aside": Story(
         set_aside, is_witnessed=True, may_reboot=False, incomplete="payments-0c/payments-0"
