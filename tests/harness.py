@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -62,6 +63,15 @@ def running(command, **options):
             yield process
         finally:
             process.terminate()
+            try:
+                process.wait(PATIENCE)
+            finally:
+                process.kill()
+
+
+def first_line(process):
+    assert select.select([process.stdout], [], [], PATIENCE)[0], f"{process.args} says nothing"
+    return process.stdout.readline()
 
 
 @contextmanager
@@ -70,7 +80,7 @@ def dev(directory, *arguments, keeps_data=False):
     env = os.environ | {"LEDGERLINE_RUNTIME_DIR": str(directory)}
     try:
         with running(command, stdout=subprocess.PIPE, text=True, env=env) as process:
-            assert process.stdout.readline().startswith("ready")
+            assert first_line(process).startswith("ready")
             yield Cluster(directory)
     finally:
         # The logs stay, for whoever looks into a failure.

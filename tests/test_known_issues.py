@@ -19,6 +19,7 @@ OPEN = tomllib.loads((ROOT / "testing/defects/open.toml").read_text())
 NEED_OWN_CORES = ["retries-outlast-the-surge"]
 # The search, which may run beside them, takes up to 24 cores from the first on.
 LAST_CORES = ",".join(map(str, sorted(os.sched_getaffinity(0))[-8:]))
+TRIES_FOR_A_VERDICT = 3
 
 
 def marks_of(name):
@@ -31,12 +32,14 @@ def marks_of(name):
 def test_script(name):
     fence = ["taskset", "--cpu-list", LAST_CORES] if name in NEED_OWN_CORES else []
     script = ROOT / f"testing/defects/{name}.py"
-    verdict = verdict_of([*fence, sys.executable, script], f"[A-Z]+ {name}:")
+    # A control that fails says nothing of the bug. The first verdict stands, whichever it is.
+    for _ in range(TRIES_FOR_A_VERDICT):
+        verdict = verdict_of([*fence, sys.executable, script], f"[A-Z]+ {name}:")
+        if not verdict.startswith("ERROR"):
+            break
     if re.match(f"FAIL {name}: (?:{OPEN[name]})", verdict):
         raise StillBroken(verdict)
-    if verdict.startswith(f"ERROR {name}:"):
-        pytest.skip(f"no verdict, as on a busy machine or without root. {verdict}")
-    assert verdict.startswith(f"PASS {name}:")
+    assert verdict.startswith(f"PASS {name}:"), verdict
 
 
 # The recorder's settings, and its checks that the bug fails.

@@ -2,6 +2,7 @@
 
 mod audit;
 mod compare;
+mod deadline;
 mod documents;
 mod explore;
 mod models;
@@ -144,7 +145,7 @@ fn cargo(words: &str, rest: &[String]) -> Result<()> {
     // A failed check says what was wrong. Where it was noticed is of no interest.
     command.current_dir(root()).env("RUST_LIB_BACKTRACE", "0");
     let status = stages::status(command.args(words.split(' ')).args(rest));
-    ensure!(status.context("starting cargo")?.success(), "`cargo {words}` failed");
+    ensure!(status.context("running cargo")?.success(), "`cargo {words}` failed");
     Ok(())
 }
 

@@ -121,6 +121,6 @@ fn python() -> PathBuf {
 
 fn run(command: &mut Command, words: &str) -> Result<()> {
     let status = stages::status(command.current_dir(root()).args(words.split_whitespace()));
-    ensure!(status.context("starting Python")?.success(), "{command:?} failed");
+    ensure!(status.context("running Python")?.success(), "{command:?} failed");
     Ok(())
 }

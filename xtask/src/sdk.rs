@@ -6,7 +6,7 @@ use std::{env, fs, path::Path, process::Command, thread};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{cargo, python, root};
+use crate::{cargo, python, root, stages};
 
 /// Commands are for `sh`, in the client's directory.
 struct Language {
@@ -127,10 +127,7 @@ fn has(tool: &str) -> Result<bool> {
 /// Shows the output only if the command fails, so that those which run side by side do not mix theirs.
 fn shell(directory: impl AsRef<Path>, command: &str) -> Result<()> {
     let mut shell = Command::new("sh");
-    shell.current_dir(root().join(&directory)).args(["-c", &format!("exec 2>&1; {command}")]);
-    let output = shell.output().context("starting sh")?;
-    let (directory, printed) =
-        (directory.as_ref().display(), String::from_utf8_lossy(&output.stdout));
-    ensure!(output.status.success(), "`{command}` failed in {directory}:\n{printed}");
-    Ok(())
+    shell.current_dir(root().join(&directory)).args(["-c", command]);
+    let directory = directory.as_ref().display();
+    stages::quietly(&mut shell).with_context(|| format!("`{command}` failed in {directory}"))
 }

@@ -1,11 +1,13 @@
 //! Runs the stages of a chore side by side, and prints how long each took.
 
 use std::cell::RefCell;
-use std::io::{self, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::process::{Command, ExitStatus};
 use std::{fs::File, thread, time::Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+
+use crate::deadline;
 
 /// On fewer cores the stages take turns, since many tests hold real clusters to real deadlines.
 const CORES_TO_SHARE: usize = 24;
@@ -35,14 +37,26 @@ pub fn in_turn(stages: &[Stage]) -> Result<()> {
     conclude(stages, stages.iter().map(|&it| timed(it)).collect())
 }
 
-/// As [`Command::status`], but the output stays with that of this thread's stage.
+/// As [`deadline::status`], but the output stays with that of this thread's stage.
 pub fn status(command: &mut Command) -> io::Result<ExitStatus> {
     OUTPUT.with_borrow(|output| {
         if let Some(file) = output {
             command.stdout(file.try_clone()?).stderr(file.try_clone()?);
         }
-        command.status()
+        deadline::status(command)
     })
+}
+
+/// Fails with all that the command printed. One that succeeds shows nothing.
+pub fn quietly(command: &mut Command) -> Result<()> {
+    let mut file = tempfile::tempfile()?;
+    let status = deadline::status(command.stdout(file.try_clone()?).stderr(file.try_clone()?));
+    let mut printed = Vec::new();
+    file.rewind()?;
+    file.read_to_end(&mut printed)?;
+    let printed = String::from_utf8_lossy(&printed);
+    ensure!(status.with_context(|| printed.to_string())?.success(), "{printed}");
+    Ok(())
 }
 
 fn kept_apart((name, work): Stage) -> Result<()> {

@@ -33,7 +33,7 @@ fn simulated() -> Result<()> {
     let mut command = Command::new("chrt");
     command.args(["--idle", "0"]).arg(cargo_program()).args(["test", "--no-fail-fast"]);
     let status = stages::status(command.args(SIMULATED.split(' ')).current_dir(root()));
-    ensure!(status.context("starting chrt, of util-linux")?.success(), "a test failed");
+    ensure!(status.context("running chrt, of util-linux")?.success(), "a test failed");
     Ok(())
 }
 

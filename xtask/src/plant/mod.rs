@@ -78,12 +78,10 @@ pub fn lint(root: &Path) -> Result<()> {
     let scratch = Scratch::of(root, base);
     for files in trees.iter().chain([&shared.files]) {
         scratch.fill(files)?;
-        let checked = scratch.cargo("check", "--package ledgerline-sim --lib").output()?;
-        ensure!(
-            checked.status.success(),
-            "an edit of testing/planted does not compile. These paths are in target/planted:\n{}",
-            String::from_utf8_lossy(&checked.stderr)
-        );
+        crate::stages::quietly(&mut scratch.cargo("check", "--package ledgerline-sim --lib"))
+            .context(
+                "an edit of testing/planted does not compile. The paths are in target/planted",
+            )?;
     }
     Ok(())
 }
