@@ -451,3 +451,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [woken-coordinator-lapses-carts-early](woken-coordinator-lapses-carts-early.md): A coordinator that woke upset the stopwatch
 - [woken-leader-counts-an-old-word](woken-leader-counts-an-old-word.md): A leader that had slept took an old word for a new one
 - [woken-leader-lifts-a-closing](woken-leader-lifts-a-closing.md): A leader that woke alone lifted its group's closing
+- [one-claim-makes-the-feed-crash-coordinators](one-claim-makes-the-feed-crash-coordinators.md): One claim made the feed stop every coordinator that served it
+- [one-bad-order-fails-its-whole-batch](one-bad-order-fails-its-whole-batch.md): One bad order failed its whole batch

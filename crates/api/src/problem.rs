@@ -1,5 +1,7 @@
 //! Errors, as RFC 9457 problems.
 
+use std::fmt::Display;
+
 use axum::http::{StatusCode, header::CONTENT_TYPE, header::WWW_AUTHENTICATE};
 use axum::{Json, response, response::IntoResponse};
 use ledgerline_model::{Invalid, Rejection};
@@ -29,6 +31,11 @@ impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         let (title, detail) = (status.canonical_reason().unwrap_or_default(), detail.to_string());
         Self { r#type: "about:blank", title, status: status.as_u16(), detail, field: None }
+    }
+
+    /// What another node has sent makes no sense. It says nothing of whether the request took effect.
+    pub fn garbled(cause: impl Display) -> Self {
+        Self::new(StatusCode::BAD_GATEWAY, format!("another node's answer makes no sense: {cause}"))
     }
 
     /// The body is in an encoding that the server does not read.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::access::Right;
 use crate::content::Content;
 use crate::form::{self, Checked};
-use crate::json::Canonical;
+use crate::json::{Canonical, RESERVED_PREFIX};
 use crate::{Condition, Invalid, Json, Limits, Operation, Risk, Text, kv, limits};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +134,15 @@ impl Claim {
 }
 
 impl ListIn {
+    /// It becomes a name in a document without passing the parser.
+    fn check_field(&self) -> Checked {
+        if self.field.starts_with(RESERVED_PREFIX) {
+            let problem = format!("must not begin with `{RESERVED_PREFIX}`");
+            return Err(Invalid::new("list_in.field", problem));
+        }
+        form::require(!self.field.is_empty(), "list_in.field", "must not be empty")
+    }
+
     /// Whether the list could be added to this canonical body.
     pub fn check_body(&self, body: &Json) -> Checked {
         let is_object = Canonical::trusted(body.as_str()).is_object();
@@ -172,8 +181,7 @@ impl Operation for Claim {
         form::length("from", self.from.len(), most_bytes)?;
         form::length("value", self.value.len(), most_bytes)?;
         form::require(self.from != self.value, "value", "must differ from `from`")?;
-        let has_a_name = self.list_in.as_ref().is_none_or(|it| !it.field.is_empty());
-        form::require(has_a_name, "list_in.field", "must not be empty")
+        self.list_in.iter().try_for_each(ListIn::check_field)
     }
 
     fn respelled(&self, _: &Limits) -> Checked<Option<Self>> {
@@ -237,6 +245,17 @@ mod tests {
         let is_allowed =
             [None, Some(Right::Read), Some(Right::Write)].map(|it| without(it).is_ok());
         assert_eq!(is_allowed, [true, false, false]);
+    }
+
+    #[test]
+    fn a_list_may_have_just_the_names_that_a_document_may() {
+        for field in ["seats", "$serde_json", RESERVED_PREFIX, "$serde_json::private::RawValue"] {
+            let [partition, from, value] = ["gala", "free", "ann"].map(Text::from);
+            let list_in = Some(ListIn { op: 1, field: field.into() });
+            let claim = Claim { partition, count: 1, from, value, list_in, release_in: None };
+            let is_a_name = Canonical::parse(&format!(r#"{{"{field}":1}}"#)).is_ok();
+            assert_eq!(claim.check(&Limits::default()).is_ok(), is_a_name, "{field}");
+        }
     }
 
     #[test]

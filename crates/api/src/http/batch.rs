@@ -16,13 +16,12 @@ use ledgerline_model::{Invalid, Outcome, Reason, Text, Timestamp, Topology, TxnI
 use ledgerline_proto::BATCH_CALLS;
 use ledgerline_protocol::{Response, Unavailable};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use tokio::time::{Sleep, sleep};
 use utoipa::ToSchema;
 
 use super::decode::{self, Body};
 use super::requests::{Commit, Draft};
-use super::{responses, schemas};
+use super::{responses, schemas, verbatim::Verbatim};
 use crate::auth::caller::{self, Caller};
 use crate::auth::denial::Denial;
 use crate::channel::{Delivery, GRACE, Intake, Letter, window::Kind};
@@ -39,7 +38,7 @@ pub struct Batch<'a> {
     /// Each commits or aborts by itself, in no particular order.
     #[serde(borrow)]
     #[schema(value_type = Vec<Commit>, max_items = 4096)]
-    transactions: Vec<&'a RawValue>,
+    transactions: Vec<Verbatim<&'a str>>,
     /// For the transactions that have none of their own.
     #[schema(value_type = Option<schemas::TimeoutMs>)]
     timeout_ms: Option<u32>,
@@ -126,7 +125,7 @@ pub async fn batch(
     Ok((api.ids.header(), answer))
 }
 
-fn split(body: &Body) -> Result<(Vec<&RawValue>, Duration), Invalid> {
+fn split(body: &Body) -> Result<(Vec<Verbatim<&str>>, Duration), Invalid> {
     let Batch { transactions, timeout_ms } = decode::object(&body.0)?;
     if transactions.len() > BATCH_CALLS {
         return Err(Invalid::too_large("transactions", BATCH_CALLS, "elements"));
@@ -137,17 +136,17 @@ fn split(body: &Body) -> Result<(Vec<&RawValue>, Duration), Invalid> {
 /// How long the batch may wait for the date, if some id has to be made for it.
 fn wait_for_ids(body: &Body) -> Result<Option<Duration>, Invalid> {
     let (transactions, timeout) = split(body)?;
-    let mut drafts = transactions.iter().flat_map(|text| Draft::read(text.get().as_bytes()));
+    let mut drafts = transactions.iter().flat_map(|text| Draft::read(text.0.as_bytes()));
     Ok(drafts.any(|draft| draft.id.is_none()).then_some(timeout))
 }
 
 /// Of a transaction that has not been decoded, or cannot be.
-fn id_in(transaction: &RawValue) -> Option<TxnId> {
+fn id_in(transaction: Verbatim<&str>) -> Option<TxnId> {
     #[derive(Deserialize)]
     struct Named {
         id: TxnId,
     }
-    serde_json::from_str(transaction.get()).ok().map(|Named { id }| id)
+    transaction.read().ok().map(|Named { id }| id)
 }
 
 /// A batch whose transactions have all been submitted or turned away.
@@ -176,7 +175,7 @@ impl Underway {
         let calls = (0..texts.len()).map(|index| (index as u64, Some(Kind::Work), index));
         let id_of = |&index: &usize| id_in(texts[index]).map(TxnId::to_bytes);
         intake.take(calls, id_of, |index, counted, _| {
-            let draft = Draft::read(texts[index].get().as_bytes())?;
+            let draft = Draft::read(texts[index].0.as_bytes())?;
             ids[index] = draft.id.or_else(|| date_ms.map(|it| api.ids.draw(it)));
             let timeout = draft.timeout.unwrap_or(usual).saturating_sub(waited);
             longest = longest.max(timeout);

@@ -6,11 +6,10 @@ use axum::extract::Extension;
 use axum::{Json, http::Uri, response::IntoResponse};
 use ledgerline_model::{self as model, Invalid, Timestamp, TxnId};
 use serde::Serialize;
-use serde_json::value::{RawValue, to_raw_value};
 use utoipa::ToSchema;
 
 use super::decode::{in_query, number_in_query};
-use super::{requests, schemas, sent_op::SentOp};
+use super::{requests, schemas, sent_op::SentOp, verbatim::Verbatim};
 use crate::Api;
 use crate::auth::caller::Caller;
 use crate::changes::Subscription;
@@ -23,7 +22,7 @@ const LONGEST_WAIT_MS: u32 = 30_000;
 pub struct Changes {
     /// In commit order.
     #[schema(value_type = Vec<Change>)]
-    transactions: Vec<Box<RawValue>>,
+    transactions: Vec<Verbatim>,
     /// The next page's `after`. Nothing else has committed, or ever will, at or below it.
     #[schema(value_type = schemas::Timestamp)]
     through: Timestamp,
@@ -84,8 +83,10 @@ pub async fn changes(
     let (prefix, limit) =
         (in_query(&uri, "partition_prefix", "")?, number_in_query(&uri, "limit")?);
     let wanted = Arc::new(Subscription { caller, stores, prefix, limit });
-    let encode = |it| to_raw_value(&Change::from(it)).expect("a committed document is JSON");
+    let encode = |it| serde_json::to_string(&Change::from(it)).map(Verbatim);
     let model::Changes { transactions, through, latest } =
         api.next_changes(&wanted, after, Duration::from_millis(wait_ms.into()), encode).await?;
+    let transactions =
+        transactions.into_iter().collect::<Result<_, _>>().map_err(Problem::garbled)?;
     Ok(Json(Changes { transactions, through, latest }))
 }

@@ -2,9 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::body::HttpBody;
 use axum::extract::Extension;
-use axum::http::{StatusCode, Uri};
+use axum::http::{StatusCode, Uri, header::CONTENT_TYPE};
 use axum::{Json, response, response::IntoResponse};
 use ledgerline_model::explain::{At, Explanation};
 use ledgerline_model::{Invalid, TxnId, limits};
@@ -139,12 +138,12 @@ pub async fn read(
         })
     };
     let (plan, timeout) = api.costly.decode(bytes, decode).await??;
-    let encode = |response| Json(ReadResults::from(response)).into_response();
-    let answer = api.answer_read(plan, timeout, encode).await?;
-    if !answers::may_send(api.node.answers(), answer.body().size_hint().lower() as usize) {
+    let encode = |response| serde_json::to_vec(&ReadResults::from(response));
+    let answer = api.answer_read(plan, timeout, encode).await?.map_err(Problem::garbled)?;
+    if !answers::may_send(api.node.answers(), answer.len()) {
         return Err(api.node.drop_answer().into());
     }
-    Ok((api.ids.header(), answer))
+    Ok((api.ids.header(), [(CONTENT_TYPE, "application/json")], answer))
 }
 
 fn tell(id: TxnId, (response, at): (Response, Option<At>), if_aborted: StatusCode) -> Told {

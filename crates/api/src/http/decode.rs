@@ -11,11 +11,13 @@ use axum::http::{HeaderMap, StatusCode, Uri, header::CONTENT_TYPE, request::Part
 use http_body_util::BodyExt;
 use ledgerline_model::{Invalid, Rejection, TxnId, limits};
 use serde::de::value::{MapAccessDeserializer, MapDeserializer};
-use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
-use serde_json::value::RawValue;
+use serde::de::{
+    Deserialize, DeserializeSeed, Deserializer, Error, IntoDeserializer, MapAccess, Visitor,
+};
 use serde_path_to_error as tracked;
 use tonic::{Code, Status};
 
+use super::verbatim::Verbatim;
 use crate::Api;
 use crate::auth::caller;
 use crate::inputs::{self, HeaderId};
@@ -158,14 +160,15 @@ pub fn object<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Invalid> {
 /// Reads the elements of the list `name`, each as the variant that its `op` names.
 pub fn list<'a, T: Deserialize<'a>, U>(
     (name, most): (&str, usize),
-    elements: &[&'a RawValue],
+    elements: &[Verbatim<&'a str>],
     mut convert: impl FnMut(T) -> Result<U, Invalid>,
 ) -> Result<Vec<U>, Invalid> {
     if elements.len() > most {
         return Err(Invalid::too_large(name, most, "elements"));
     }
-    let read = |(index, element): (usize, &&'a RawValue)| {
-        let fields = serde_json::from_str(element.get())
+    let read = |(index, element): (usize, &Verbatim<&'a str>)| {
+        let fields = element
+            .read()
             .map_err(|error| Invalid::new(format!("{name}[{index}]"), without_position(&error)))?;
         variant(fields).and_then(&mut convert).map_err(|invalid| invalid.within(name, index))
     };
@@ -174,7 +177,7 @@ pub fn list<'a, T: Deserialize<'a>, U>(
 
 fn variant<'a, T: Deserialize<'a>>(mut fields: Fields<'a>) -> Result<T, Invalid> {
     let at = fields.position("op").ok_or_else(|| Invalid::new("op", "is missing"))?;
-    let op = Name::deserialize(fields.0.remove(at).1);
+    let op = fields.0.remove(at).1.read();
     let Name(op) = op.map_err(|_| Invalid::new("op", "must be a string"))?;
     let tagged = || MapDeserializer::new(iter::once((&*op, fields.as_map())));
     read(|| MapAccessDeserializer::new(tagged()), 1)
@@ -215,7 +218,9 @@ fn clip(text: &impl fmt::Display) -> String {
 
 /// A JSON object's fields, each as it was written. A name may not come twice: two programs could
 /// then disagree about an amount.
-struct Fields<'a>(Vec<(Name<'a>, &'a RawValue)>);
+struct Fields<'a>(Vec<Field<'a>>);
+
+type Field<'a> = (Name<'a>, Verbatim<&'a str>);
 
 /// It is borrowed from the body unless it has escapes.
 #[derive(serde::Deserialize)]
@@ -226,10 +231,27 @@ impl<'a> Fields<'a> {
         self.0.iter().position(|(Name(name), _)| name == wanted)
     }
 
-    fn as_map(
-        &self,
-    ) -> MapDeserializer<'a, impl Iterator<Item = (&str, &'a RawValue)>, serde_json::Error> {
-        MapDeserializer::new(self.0.iter().map(|(Name(name), value)| (&**name, *value)))
+    fn as_map(&self) -> MapAccessDeserializer<Unread<'_, 'a>> {
+        MapAccessDeserializer::new(Unread(&self.0))
+    }
+}
+
+struct Unread<'f, 'a>(&'f [Field<'a>]);
+
+impl<'a> MapAccess<'a> for Unread<'_, 'a> {
+    type Error = serde_json::Error;
+
+    fn next_key_seed<K: DeserializeSeed<'a>>(
+        &mut self,
+        seed: K,
+    ) -> serde_json::Result<Option<K::Value>> {
+        let name = self.0.first().map(|(Name(name), _)| &**name);
+        name.map(|name| seed.deserialize(name.into_deserializer())).transpose()
+    }
+
+    fn next_value_seed<V: DeserializeSeed<'a>>(&mut self, seed: V) -> serde_json::Result<V::Value> {
+        let (_, Verbatim(text)) = self.0.split_off_first().expect("its name has been read");
+        seed.deserialize(&mut serde_json::Deserializer::from_str(text))
     }
 }
 
@@ -247,7 +269,6 @@ impl<'de> Visitor<'de> for Fields<'de> {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
-        use serde::de::Error;
         while let Some((Name(name), value)) = map.next_entry()? {
             if self.position(&name).is_some() {
                 return Err(Error::custom(format!("has the field `{name}` twice")));

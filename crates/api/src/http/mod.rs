@@ -22,6 +22,7 @@ mod schemas;
 mod sent_op;
 mod tokens;
 mod upgrade;
+mod verbatim;
 
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};

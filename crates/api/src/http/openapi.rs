@@ -60,7 +60,7 @@ use crate::problem;
 struct Generated;
 
 /// What any call under `/v1` may answer, besides what its handler lists.
-const PROBLEMS: [(&str, &str); 12] = [
+const PROBLEMS: [(&str, &str); 13] = [
     ("400", "Bad input. `field` says where."),
     ("401", "The token is missing, revoked or unknown."),
     ("403", "The token lacks a permission, which `detail` names."),
@@ -71,6 +71,7 @@ const PROBLEMS: [(&str, &str); 12] = [
     ("415", "A header says that the body is compressed, or is not in UTF-8."),
     ("422", "The id was already used for a transaction with other content."),
     ("429", "There is no room for the request just now. Send it again."),
+    ("502", "Another node's answer made no sense. A commit may have taken effect."),
     ("503", "Too many requests are in flight."),
     ("504", "No answer came before the timeout."),
 ];

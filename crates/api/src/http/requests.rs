@@ -10,10 +10,9 @@ use ledgerline_model::{
     Transaction, TxnId, claim, doc, kv, ledger, limits, timer,
 };
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use super::{decode, integer::Integer, schemas};
+use super::{decode, integer::Integer, schemas, verbatim::Verbatim};
 use crate::auth::caller;
 
 const OPS: (&str, usize) = ("ops", limits::OPS);
@@ -78,14 +77,14 @@ pub struct Commit<'a> {
     /// They take effect in this order.
     #[serde(borrow)]
     #[schema(value_type = Vec<Op>)]
-    ops: Vec<&'a RawValue>,
+    ops: Vec<Verbatim<&'a str>>,
     /// An interactive transaction's snapshot.
     #[schema(value_type = Option<schemas::Timestamp>)]
     snapshot: Option<Timestamp>,
     /// What it read at that snapshot. It is aborted if any would now answer differently.
     #[serde(borrow)]
     #[schema(value_type = Option<Vec<Read>>)]
-    reads: Option<Vec<&'a RawValue>>,
+    reads: Option<Vec<Verbatim<&'a str>>>,
     /// An operation that fails may be blamed even if a read is stale too, in place of `conflict`.
     conditions_first: Option<bool>,
     /// The id of the aborted try that this one replaces. It is only for explanations.
@@ -106,7 +105,7 @@ pub struct Reads<'a> {
     timeout_ms: Option<u32>,
     #[serde(borrow)]
     #[schema(value_type = Vec<Read>)]
-    reads: Vec<&'a RawValue>,
+    reads: Vec<Verbatim<&'a str>>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -182,7 +181,7 @@ pub enum Op {
         after_ms: u64,
         /// Any but those of timers.
         #[schema(value_type = Vec<Op>, no_recursion)]
-        ops: Box<RawValue>,
+        ops: Verbatim,
     },
     /// It fails if the timer has fired, or there is none.
     #[serde(rename = "timer.cancel")]
@@ -311,9 +310,9 @@ pub enum TimerState {
 pub struct Limit(u32);
 
 /// Any JSON value. Numbers keep every digit.
-#[derive(Deserialize, serde::Serialize, ToSchema)]
+#[derive(Deserialize, ToSchema)]
 #[schema(value_type = Value)]
-pub struct Document(pub Box<RawValue>);
+pub struct Document(pub Verbatim);
 
 impl Op {
     /// `room` is for the operations of timers. Within one there is none.
@@ -321,8 +320,8 @@ impl Op {
         let (store, action) = match self {
             Self::TimerSet { store, partition: Name(partition), key: Name(key), after_ms, ops } => {
                 let room = room.ok_or_else(timer::nested)?;
-                let ops =
-                    Vec::deserialize(&*ops).map_err(|_| Invalid::new("ops", "must be a list"))?;
+                let ops: Vec<_> = serde_json::from_str(&ops.0)
+                    .map_err(|_| Invalid::new("ops", "must be a list"))?;
                 let too_many = || {
                     Invalid::too_large(
                         "ops",
@@ -501,15 +500,16 @@ impl Condition {
 
 /// The text is checked later, when the request is planned, as it is for gRPC.
 impl From<Document> for Json {
-    fn from(Document(text): Document) -> Self {
-        Self(Box::<str>::from(text).into())
+    fn from(Document(Verbatim(text)): Document) -> Self {
+        Self(text)
     }
 }
 
 impl Document {
     fn kv_value(self, field: &str) -> Result<kv::Value, Invalid> {
-        let text = Text::deserialize(&*self.0).map(kv::Value::Text);
-        let value = text.or_else(|_| i64::deserialize(&*self.0).map(kv::Value::Counter));
+        let json = Verbatim(self.0.0.as_str());
+        let text = json.read().map(kv::Value::Text);
+        let value = text.or_else(|_| json.read().map(kv::Value::Counter));
         value.map_err(|_| Invalid::new(field, "must be a string, or a counter's 64-bit integer"))
     }
 }

@@ -6,11 +6,10 @@ use ledgerline_model::{
     Answer, Json, Page, ReadResponse, Reason, Text, Timestamp, TxnId, doc, export, kv, ledger,
     timer,
 };
-use serde::Serialize;
-use serde_json::value::RawValue;
+use serde::{Serialize, Serializer};
 use utoipa::ToSchema;
 
-use super::{integer::Digits, requests::Document, schemas};
+use super::{integer::Digits, requests::Document, schemas, sent_op, verbatim::Verbatim};
 
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
@@ -325,8 +324,12 @@ impl From<kv::Value> for KvValue {
 
 impl From<Json> for Document {
     fn from(json: Json) -> Self {
-        // A document is checked before it is stored, but a store node is not trusted to stop us.
-        let as_text = |_| serde_json::value::to_raw_value(&json.0).expect("a string is JSON");
-        Self(RawValue::from_string(json.0.clone()).unwrap_or_else(as_text))
+        Self(Verbatim(json.0))
+    }
+}
+
+impl Serialize for Document {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        sent_op::Document(&self.0.0).serialize(serializer)
     }
 }

@@ -1,10 +1,9 @@
 //! An operation as JSON, in the form in which it can be sent.
 
-use ledgerline_model::{Action, Condition, Json, Op, doc, kv, ledger, timer};
+use ledgerline_model::{Action, Condition, Op, doc, kv, ledger, timer};
 use serde::ser::{Error, Serialize, SerializeMap, Serializer};
-use serde_json::value::RawValue;
 
-use super::integer::Integer;
+use super::{integer::Integer, verbatim::Verbatim};
 
 pub struct SentOp<T = Op>(pub T);
 
@@ -25,11 +24,12 @@ enum Value<'a> {
     Counter(i64),
 }
 
-struct Document<'a>(&'a Json);
+/// It was checked before it was stored, but has come from another node since.
+pub struct Document<'a>(pub &'a str);
 
 impl Serialize for Document<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serde_json::from_str::<&RawValue>(&self.0.0).map_err(Error::custom)?.serialize(serializer)
+        Verbatim::checked(self.0).map_err(Error::custom)?.serialize(serializer)
     }
 }
 
@@ -105,9 +105,9 @@ fn doc_fields<M: SerializeMap>(op: &doc::Op, fields: &mut M) -> Result<(), M::Er
     fields.serialize_entry("partition", partition)?;
     fields.serialize_entry("key", key)?;
     if let doc::Change::Put(body) | doc::Change::Patch(body) = change {
-        fields.serialize_entry("body", &Document(body))?;
+        fields.serialize_entry("body", &Document(body.as_str()))?;
     }
-    optional("if", sent(condition, Document), fields)
+    optional("if", sent(condition, |it| Document(it.as_str())), fields)
 }
 
 fn ledger_fields<M: SerializeMap>(op: &ledger::Op, fields: &mut M) -> Result<(), M::Error> {

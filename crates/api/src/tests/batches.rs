@@ -114,3 +114,30 @@ async fn a_crowded_node_turns_away_what_is_beyond_a_batchs_window() {
         assert_eq!((&result["status"], &result["id"]), (&json!(503), id));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_reserved_name_anywhere_in_a_transaction_fails_only_that_one() {
+    let reserved = r#"{"$serde_json::private::RawValue": "1"}"#;
+    let put = r#"{"ops": [{"op": "doc.put", "store": "orders", "partition": "p", "key": "k", "#;
+    let bad = [
+        (format!(r#"{put} "body": {{"notes": {reserved}}}}}]}}"#), "ops[0].body"),
+        (format!(r#"{put} "body": 1, "if": {{"equals": {reserved}}}}}]}}"#), "ops[0].if.equals"),
+        (format!(r#"{{"ops": [{reserved}]}}"#), "ops[0].op"),
+        (reserved.into(), "$serde_json::private::RawValue"),
+    ];
+    for (bad, field) in bad {
+        let (node, mut inbox) = channel(|| ());
+        inbox.set_date(Some(TxnId::generate().unix_ms()));
+        let answer = async {
+            tokio::time::sleep(limits::TIMEOUT_DEFAULT / 2).await;
+            let committed = || Response::Decided(Outcome::Committed(Timestamp(9)));
+            let turn = Vec::from_iter(inbox.drain().map(|(id, ..)| (id, committed())));
+            inbox.respond(turn);
+        };
+        let body = format!(r#"{{"transactions": [{}, {bad}]}}"#, sale(TxnId::generate()));
+        let ((status, _, told), ()) = tokio::join!(post_to(node, "/v1/batch", body), answer);
+        assert_eq!(status, 200, "{told}");
+        assert_eq!(each(&told, "status"), json!([200, 400]));
+        assert_eq!(each(&told, "field"), json!([null, field]));
+    }
+}

@@ -9,6 +9,7 @@ mod holding;
 mod hosts;
 mod inputs;
 mod revocation;
+mod stored;
 mod tokens;
 mod trust;
 mod unread;

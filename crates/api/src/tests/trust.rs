@@ -142,8 +142,9 @@ async fn no_answer_from_a_store_node_stops_a_coordinator() {
         assert_eq!(status(&api, &anyone, "/v1/overview", "").await, 200);
         *lying.lock().unwrap() = lie;
         sleep(Duration::from_secs(1)).await;
-        for (path, body) in [("/v1/status", ""), ("/v1/overview", ""), ("/v1/reads", READ)] {
-            assert_eq!(status(&api, &anyone, path, body).await, 200);
+        for path in ["/v1/status", "/v1/overview"] {
+            assert_eq!(status(&api, &anyone, path, "").await, 200);
         }
+        assert_eq!(status(&api, &anyone, "/v1/reads", READ).await, 502);
     }
 }

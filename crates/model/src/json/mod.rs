@@ -33,6 +33,7 @@ use crate::limits;
 pub use filter::Filter;
 pub use lookalike::Lookalike;
 pub use parse::Malformed;
+pub(crate) use parse::RESERVED_PREFIX;
 
 /// Text that is meant to be one JSON value. It is text so that no number loses a digit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -28,15 +28,24 @@ pub enum Malformed {
 }
 
 /// Rust's usual JSON library gives such names a meaning of its own: it reads an object that begins
-/// with one as some other value, or not at all. Our HTTP server and many clients use that library.
-const RESERVED_PREFIX: &str = "$serde_json::private::";
+/// with one as some other value, or not at all. Many clients use that library, so no new document may have one.
+pub const RESERVED_PREFIX: &str = "$serde_json::private::";
 
 type Parsed<T = ()> = Result<T, Malformed>;
 
 pub fn canonical(text: &str, most_depth: usize) -> Parsed<Cow<'_, [u8]>> {
-    let text = text.as_bytes();
-    let mut parser =
-        Parser { text, at: 0, most_depth, out: Edited::new(text), members: SmallVec::new() };
+    parse(text, most_depth, true)
+}
+
+/// A stored document may have a reserved name, since release 0.4 let a claim add one.
+pub fn is_canonical(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes)
+        .is_ok_and(|text| parse(text, limits::JSON_DEPTH, false).is_ok_and(|same| *same == *bytes))
+}
+
+fn parse(text: &str, most_depth: usize, is_new: bool) -> Parsed<Cow<'_, [u8]>> {
+    let (text, members) = (text.as_bytes(), SmallVec::new());
+    let mut parser = Parser { text, at: 0, most_depth, is_new, out: Edited::new(text), members };
     parser.value(0)?;
     if parser.after_space().is_some() {
         return Err(parser.expected("the end"));
@@ -44,15 +53,11 @@ pub fn canonical(text: &str, most_depth: usize) -> Parsed<Cow<'_, [u8]>> {
     Ok(parser.out.finish())
 }
 
-pub fn is_canonical(bytes: &[u8]) -> bool {
-    str::from_utf8(bytes)
-        .is_ok_and(|text| canonical(text, limits::JSON_DEPTH).is_ok_and(|same| *same == *bytes))
-}
-
 struct Parser<'a> {
     text: &'a [u8],
     at: usize,
     most_depth: usize,
+    is_new: bool,
     out: Edited<'a>,
     /// The members read so far of every object that is open, outermost first.
     members: SmallVec<[Member; 16]>,
@@ -101,7 +106,7 @@ impl Parser<'_> {
                 return Err(self.expected("a name"));
             }
             let name = self.string()?;
-            if self.out.get(&name).starts_with(RESERVED_PREFIX.as_bytes()) {
+            if self.out.get(&name).starts_with(RESERVED_PREFIX.as_bytes()) && self.is_new {
                 return Err(Malformed::ReservedName { at });
             }
             if !self.take_mark(b':') {
@@ -383,6 +388,11 @@ mod tests {
             assert_eq!(canonical(&text), Err(Malformed::ReservedName { at: 1 }));
         }
         assert!(canonical(r#"{"$serde_json":"$serde_json::private::RawValue"}"#).is_ok());
+    }
+
+    #[test]
+    fn a_stored_document_may_have_a_reserved_name() {
+        assert!(is_canonical(br#"{"$serde_json::private::RawValue":["A-1"]}"#));
     }
 
     #[test]
