@@ -141,6 +141,47 @@ def test_the_mirror_refuses_tables_that_do_not_go_with_its_cursor(cluster, clien
         assert "Drop seats, payments, orders" in subprocess.run(command, **options).stderr
 
 
+@pytest.mark.parametrize(
+    "tables",
+    [
+        "CREATE TABLE orders (id int, buyer text); INSERT INTO orders VALUES (1, 'ada')",
+        "CREATE TABLE payments (account text PRIMARY KEY, balance bigint)",
+        "CREATE TABLE orders (id int); INSERT INTO orders VALUES (1); " + mirror_to_postgres.TABLES,
+    ],
+    ids=["with rows", "of the same shape", "beside those of an earlier try"],
+)
+def test_the_mirror_leaves_an_applications_tables_alone(cluster, postgres, tables):
+    address, db = postgres
+    db.execute(tables)
+    listing = "SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1"
+    before = db.execute(listing).fetchall()
+    command = [sys.executable, ROOT / "sdk/python/examples/mirror_to_postgres.py", address]
+    options = {"env": cluster.env, "capture_output": True, "text": True, "timeout": PATIENCE}
+    said = subprocess.run(command, **options).stderr
+    assert "is not the mirror's" in said and "drop" not in said.lower()
+    assert db.execute(listing).fetchall() == before
+
+
+def test_two_mirrors_that_share_a_session_apply_a_transfer_once(client, postgres, monkeypatch):
+    """As behind a pooler. The second has fetched the same page when the first applies it."""
+    _, db = postgres
+    client.commit(payments.open("ann", overdraft=True), payments.open("gala"))
+    db.execute(mirror_to_postgres.TABLES)
+    through, changes = mirror_to_postgres.copy(db, client), client.changes
+    client.commit(payments.transfer("ann", "gala", 45))
+
+    def up_to_the_transfer(*arguments, **options):
+        for page in changes(*arguments, **options):
+            yield page
+            if page.transactions:
+                return
+
+    monkeypatch.setattr(client, "changes", up_to_the_transfer)
+    for _ in range(2):
+        mirror_to_postgres.follow(db, client, through)
+    assert dict(db.execute("SELECT * FROM payments")) == {"ann": -45, "gala": 45}
+
+
 def test_the_mirrors_of_two_databases_have_different_pins(client, postgres, monkeypatch):
     names, pin = [], client.pin
     monkeypatch.setattr(client, "pin", lambda it, **terms: names.append(it) or pin(it, **terms))

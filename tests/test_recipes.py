@@ -197,7 +197,8 @@ def test_a_hold_takes_seats_once_and_is_paid_for_once(guide):
     [held] = filter(None, at_once(hold, 8))
     assert at_once(lambda _: guide.pay("clicked"), 8) == [True] * 8
     assert client.read(payments.balance("bob")) == before - 20
-    taken = [it.key for it in client.scan(seats.scan("jazz/B")) if it.value == "clicked"]
+    name = guide.full_name("bob", "clicked")
+    taken = [it.key for it in client.scan(seats.scan("jazz/B")) if it.value == name]
     assert taken == list(held)
 
     [seat] = guide.hold("robbed", 1, new_id())
@@ -318,7 +319,8 @@ def test_a_card_is_charged_if_and_only_if_the_seats_are_kept_though_payments_is_
     paid = {order for order, it in states().items() if it["state"] == "paid"}
     assert {(order, order in paid) for order, _ in told} == {(it, bool(yes)) for it, yes in told}
     assert buyers / 3 <= len(paid) <= 2 * buyers / 3 and len(states()) == buyers
-    assert counts_in(client, "card/A") == {"free/10": 2 * buyers - len(paid), **Counter(paid)}
+    holders = {guide.full_name("cy", it): 1 for it in paid}
+    assert counts_in(client, "card/A") == {"free/10": 2 * buyers - len(paid), **holders}
     ends = {it["payment"]: "captured" if n in paid else "void" for n, it in states().items()}
     assert {payment: it for payment, it in provider.states.items() if it != "new"} == ends
     assert not provider.refused

@@ -173,6 +173,15 @@ def owners(client):
     return {it.key: it.value for it in client.scan(seats.scan("gala/A")) if it.value != FREE}
 
 
+@pytest.mark.parametrize("now", ["broken", "another order", None])
+def test_an_order_is_refunded_though_staff_have_taken_one_of_its_seats(planned, client, now):
+    planned.pay(cart := planned.fill_cart_with_best(BUYERS[0], "A", 2, seconds=600))
+    client.commit(seats.put(cart.block, "P1", now) if now else seats.delete(cart.block, "P1"))
+    assert planned.refund(cart.buyer, cart.order) == 20
+    assert owners(client) == ({"P1": now} if now else {})
+    assert client.read(payments.balance(cart.buyer)) == 100
+
+
 def test_racers_for_the_best_seats_get_different_ones_and_refunds_sell_again(planned, client):
     def buy(buyer):
         planned.pay(cart := planned.fill_cart_with_best(buyer, "A", 2, seconds=600))

@@ -453,3 +453,12 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [woken-leader-lifts-a-closing](woken-leader-lifts-a-closing.md): A leader that woke alone lifted its group's closing
 - [one-claim-makes-the-feed-crash-coordinators](one-claim-makes-the-feed-crash-coordinators.md): One claim made the feed stop every coordinator that served it
 - [one-bad-order-fails-its-whole-batch](one-bad-order-fails-its-whole-batch.md): One bad order failed its whole batch
+- [shared-order-name-loses-a-refund-and-a-seat](shared-order-name-loses-a-refund-and-a-seat.md): Two buyers' orders of one name lost a refund, and shared a seat
+- [cancelled-event-with-a-slash-goes-on-selling](cancelled-event-with-a-slash-goes-on-selling.md): A cancelled event with a slash in its name went on selling
+- [cancel-event-dies-on-the-guides-own-sales](cancel-event-dies-on-the-guides-own-sales.md): `cancel_event` died on the guide's own sales
+- [one-refused-capture-stops-all-cards](one-refused-capture-stops-all-cards.md): One closed card stopped the settling of all others
+- [guides-pay-refuses-a-paid-order](guides-pay-refuses-a-paid-order.md): The guide's `pay` refused an order that was paid
+- [seat-map-shows-the-shop-as-sold-out](seat-map-shows-the-shop-as-sold-out.md): The live seat map showed the example shop as sold out
+- [shop-cannot-refund-a-withdrawn-seat](shop-cannot-refund-a-withdrawn-seat.md): The example shop could not refund an order that had lost a seat
+- [mirror-says-to-drop-your-own-orders](mirror-says-to-drop-your-own-orders.md): The mirror told an operator to drop the application's own table
+- [two-mirrors-apply-a-page-twice](two-mirrors-apply-a-page-twice.md): Two mirrors behind a pooler could apply a transfer twice

@@ -4,7 +4,8 @@
     LEDGERLINE_URLS=http://... python mirror_to_postgres.py postgresql://localhost/reports
 
 Each page of changes is committed together with its cursor. So the tables are always as of one
-instant, and each change is applied exactly once, however often this program is killed.
+instant, and each change is applied exactly once, however often this program is killed, and
+however many copies of it run.
 """
 
 import sys
@@ -26,6 +27,18 @@ CREATE TABLE IF NOT EXISTS payments (account text PRIMARY KEY, balance bigint);
 CREATE TABLE IF NOT EXISTS orders (partition text, key text, body json, UNIQUE (partition, key));
 CREATE TABLE IF NOT EXISTS mirrored (through text)
 """
+COLUMNS = {
+    "seats": "partition text, key text, value text",
+    "payments": "account text, balance bigint",
+    "orders": "partition text, key text, body json",
+    "mirrored": "through text",
+}
+COLUMNS_OF = """
+SELECT string_agg(attname || ' ' || format_type(atttypid, NULL), ', ' ORDER BY attnum)
+FROM pg_attribute WHERE attrelid = to_regclass(%s) AND attnum > 0 AND NOT attisdropped
+"""
+# A lock of the session would mean nothing behind a pooler.
+TAKE_TURN = "SELECT pg_advisory_xact_lock(hashtext('ledgerline mirror'))"
 PUT_SEAT = "INSERT INTO seats VALUES (%s, %s, %s) ON CONFLICT (partition, key) DO UPDATE SET "
 PUT_ORDER = "INSERT INTO orders VALUES (%s, %s, %s) ON CONFLICT (partition, key) DO UPDATE SET "
 AT = " WHERE partition = %s AND key = %s"
@@ -120,33 +133,53 @@ def copy(db: Connection, client: Client) -> str:
     return snapshot
 
 
+def make_tables(db: Connection) -> None:
+    found = {it: db.execute(COLUMNS_OF, [it]).fetchall()[0][0] for it in COLUMNS}
+    for name, columns in found.items():
+        # All four are made together. A report may have added columns since.
+        if columns and not (found["mirrored"] and f"{columns},".startswith(f"{COLUMNS[name]},")):
+            sys.exit(f"Table {name} is not the mirror's. Give it a database or schema of its own.")
+    lacks = [name for name, columns in found.items() if not columns]
+    # A table that is made anew would lack every row from before the cursor.
+    if lacks and "mirrored" not in lacks and db.execute("SELECT FROM mirrored").rowcount:
+        sys.exit(f"There is a cursor, but no table {lacks[0]}. Drop {', '.join(COLUMNS)}.")
+    db.execute(TABLES)
+
+
+def cursor(db: Connection) -> str | None:
+    """Until this transaction ends, no other mirror moves it."""
+    db.execute(TAKE_TURN)
+    saved = db.execute("SELECT through FROM mirrored").fetchone()
+    return saved[0] if saved else None
+
+
+def follow(db: Connection, client: Client, through: str) -> None:
+    """Returns if another mirror has applied a page first."""
+    for page in client.changes(through, stores=NAMES):
+        with db.pipeline(), db.transaction():
+            if cursor(db) != through:
+                return
+            for transaction in page.transactions:
+                for op in transaction.ops:
+                    apply(db, op)
+            db.execute("UPDATE mirrored SET through = %s", [page.through])
+        through = page.through
+
+
 def mirror(db: Connection, client: Client) -> None:
     encoding = db.info.parameter_status("server_encoding")
     if encoding not in ("UTF8", "SQL_ASCII"):
         sys.exit(f"The database is in {encoding}, which cannot hold all text. Use one in UTF8.")
-    # A second mirror waits here until the first has gone.
-    db.execute("SELECT pg_advisory_lock(hashtext('ledgerline mirror'))")
+    # Under a stricter level, the cursor would be read as it was before the wait for the turn.
+    db.isolation_level = psycopg.IsolationLevel.READ_COMMITTED
     with db.transaction():
-        tables = [*NAMES, "mirrored"]
-        lacks = [
-            it for it in tables if db.execute("SELECT to_regclass(%s)", [it]).fetchone() == (None,)
-        ]
-        # A table that is made anew would lack every row from before the cursor.
-        if lacks and "mirrored" not in lacks and db.execute("SELECT FROM mirrored").rowcount:
-            sys.exit(f"There is a cursor, but no table {lacks[0]}. Drop {', '.join(tables)}.")
-        db.execute(TABLES)
-    with db.pipeline(), db.transaction():
-        saved = db.execute("SELECT through FROM mirrored").fetchone()
-        through = saved[0] if saved else copy(db, client)
+        db.execute(TAKE_TURN)
+        make_tables(db)
     while True:
+        with db.pipeline(), db.transaction():
+            through = cursor(db) or copy(db, client)
         try:
-            for page in client.changes(through, stores=NAMES):
-                with db.pipeline(), db.transaction():
-                    for transaction in page.transactions:
-                        for op in transaction.ops:
-                            apply(db, op)
-                    db.execute("UPDATE mirrored SET through = %s", [page.through])
-                through = page.through
+            follow(db, client, through)
         except Unavailable as failure:
             print(f"{failure}. Trying again.", file=sys.stderr)
 

@@ -49,7 +49,8 @@ class Cart:
 class Shop:
     """Sells one event's seats. Any method may raise `OutcomeUnknown`: see docs/guide.md.
 
-    `plan` has each block's seats. The best sort first, and neighbours have consecutive numbers.
+    `plan` has each block's seats. The best sort first. Neighbours have consecutive numbers of as
+    many digits, so write "09" beside "10".
     """
 
     def __init__(
@@ -143,11 +144,9 @@ class Shop:
         def undo(txn: Transaction) -> None:
             if txn.read(seats.timer(cart.buyer, cart.order)) is None:
                 return
-            found = txn.read_all(*(seats.get(cart.block, number) for number in cart.numbers))
-            held = [seat for seat in found if seat and seat.value == cart.order]
             txn.write(
                 seats.cancel_timer(cart.buyer, cart.order),
-                *(self._release(cart.block, seat.key, cart.order) for seat in held),
+                *self._release_held(txn, cart.block, cart.numbers, cart.order),
                 seats.add(self.tickets, cart.buyer, -len(cart.numbers)),
                 payments.transfer(self.reserve, cart.buyer, cart.total, memo=f"left {cart.order}"),
             )
@@ -167,7 +166,7 @@ class Shop:
                 raise Refused("this order has already been refunded")
             order = found.value
             txn.write(
-                *(self._release(order["block"], number, order_id) for number in order["seats"]),
+                *self._release_held(txn, order["block"], order["seats"], order_id),
                 seats.add(self.tickets, buyer, -len(order["seats"])),
                 payments.transfer(self.event, buyer, order["total"], memo=f"refund {order_id}"),
                 orders.patch(buyer, order_id, {"state": "refunded"}),
@@ -199,6 +198,13 @@ class Shop:
             payments.transfer(buyer, self.reserve, total, memo=order),
             seats.set_timer(buyer, order, *undo, seconds=seconds),
         ]
+
+    def _release_held(
+        self, txn: Transaction, block: str, numbers: Sequence[str], order: str
+    ) -> list[Op]:
+        """Leaves alone a seat that staff have withdrawn, or that has been sold again since."""
+        found = txn.read_all(*(seats.get(block, number) for number in numbers))
+        return [self._release(block, it.key, order) for it in found if it and it.value == order]
 
     def _release(self, block: str, number: str, order: str) -> Op:
         if self.plan:
