@@ -5,6 +5,7 @@ import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 
 import psycopg
 import pytest
@@ -73,6 +74,82 @@ def test_an_id_that_another_commit_takes_meanwhile_leaves_no_row(client, shop):
     with psycopg.connect(shop.dsn) as connection, pytest.raises(Rejected):
         postgres.transact(client, connection, body, id)
     assert (shop.run("SELECT * FROM orders"), shop.prepared()) == ([], [])
+
+
+@pytest.mark.parametrize("piped", [0, 1])
+def test_a_connection_in_a_pipeline_is_refused(client, shop, piped):
+    def body(connection):
+        with connection.pipeline():
+            connection.execute("INSERT INTO orders VALUES ('ann')")
+        return [seats.put("gala", "1", "ann")]
+
+    with connect(shop.dsn) as connection, connect(shop.dsn) as finisher:
+        with (connection, finisher)[piped].pipeline():
+            with pytest.raises(psycopg.ProgrammingError, match="in a pipeline"):
+                postgres.transact(client, connection, body, finisher=finisher)
+        assert client.read(seats.get("gala", "1")) is None
+        postgres.transact(client, connection, body, finisher=finisher)
+    assert shop.run("SELECT * FROM orders") == ["ann"]
+
+
+@pytest.mark.parametrize("block", ["none", "transaction", "pipeline", "copy"])
+def test_a_branch_that_outlives_a_failed_gather_commits_nothing(cluster, shop, block):
+    async def sell():
+        has_begun, has_failed, branches = asyncio.Event(), asyncio.Event(), []
+
+        async def check_card():
+            await has_begun.wait()
+            raise LookupError
+
+        async def write_order(connection):
+            if block == "copy":
+                async with connection.cursor().copy("COPY orders FROM STDIN") as copy:
+                    has_begun.set()
+                    await asyncio.sleep(0.1)
+                    await copy.write("bob\n")
+            async with getattr(connection, block, nullcontext)():
+                has_begun.set()
+                await has_failed.wait()
+                await connection.execute("INSERT INTO orders VALUES ('ann')")
+
+        async def body(connection):
+            branches.append(asyncio.create_task(write_order(connection)))
+            await asyncio.gather(check_card(), *branches)
+
+        connection = await psycopg.AsyncConnection.connect(shop.dsn, autocommit=True)
+        async with connection, AsyncClient(cluster.urls, timeout=PATIENCE) as client:
+            with pytest.raises(LookupError):
+                await postgres.transact_async(client, connection, body)
+            has_failed.set()
+            with pytest.raises(psycopg.Error):
+                await branches[0]
+            assert connection.closed == (block == "pipeline")
+
+    asyncio.run(sell())
+    assert (shop.run("SELECT * FROM orders"), shop.prepared()) == ([], [])
+
+
+def test_no_cursor_and_no_name_of_the_connection_can_end_the_transaction(client, shop):
+    def copy(it):
+        with it.cursor().copy(ending + "; COPY orders FROM STDIN"):
+            pass
+
+    ending = "ROLLBACK; INSERT INTO orders VALUES ('ann'); COMMIT"
+    with connect(shop.dsn) as outer:
+        earlier = outer.cursor()
+        ways = [
+            lambda _: outer.execute(ending),
+            lambda _: earlier.execute(ending),
+            lambda _: outer.rollback(),
+            lambda it: psycopg.ClientCursor(it).execute(ending),
+            lambda it: psycopg.RawCursor(it).executemany(ending, [()]),
+            lambda it: list(psycopg.Cursor(it).stream("ROLLBACK")),
+            copy,
+        ]
+        for way in ways:
+            with pytest.raises(psycopg.ProgrammingError, match="must not commit"):
+                postgres.transact(client, outer, way)
+        assert outer.execute("SELECT * FROM orders").fetchall() == []
 
 
 def test_each_outcome_is_carried_out_and_an_expired_one_is_never_guessed(cluster, client, shop):

@@ -16,8 +16,8 @@ Go's body gets a `pgx.Tx`, whose `Begin` makes a savepoint, and Java's a proxy. 
 
 Only the last was built.
 
-**Limits.** SQL that goes around what the body was given is not guarded: Go's and Java's original connection, or a Python cursor that was not made by `cursor()` in the body. There the cursor `ledgerline` still fails a commit and the sale, but SQL after a rollback can commit.
-The `END` of a function's `BEGIN ATOMIC` is refused too. The scanner assumes `standard_conforming_strings`, which is the default. At first it [misread some rare quoting](../runs/a-last-look-claims-sql-and-traces.md).
+**Limits.** A body could still go around this guard, or outlive it, which [was mended later](failed-gather-commits-its-row-alone.md).
+The `END` of a function's `BEGIN ATOMIC` is refused too. At first the scanner [misread some rare quoting](../runs/a-last-look-claims-sql-and-traces.md).
 
 **Found on the way.** JDBC's `rollback()` prepares a named statement. Behind pgbouncer the next failed sale met it, and reported `prepared statement "S_1" already exists` in place of its own error. The client now sends the text.
 

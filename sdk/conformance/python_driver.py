@@ -240,13 +240,21 @@ async def run_sql(connection: psycopg.AsyncConnection[Any], statement: str, way:
                 await connection.execute(statement)
         case "around":
             await psycopg.AsyncCursor(connection).execute(statement)
+        case "raw":
+            if message := connection.pgconn.exec_(statement.encode()).error_message:
+                raise psycopg.Error(message.decode())
         case _:
             await connection.execute(statement)
 
 
 async def with_sql(client: AsyncClient, request: Message, ops: list[Op]) -> ledgerline.Committed:
+    late: list[tuple[Any, ...]] = []
+
     async def body(connection: psycopg.AsyncConnection[Any]) -> list[Op]:
         for step in request["sql"]:
+            if step.endswith("|late"):
+                late.append((connection, *step.split("|")[:-1]))
+                continue
             with suppress(psycopg.Error) if request.get("key") == "hide" else nullcontext():
                 await run_sql(connection, *step.split("|"))
         return ops
@@ -257,9 +265,15 @@ async def with_sql(client: AsyncClient, request: Message, ops: list[Op]) -> ledg
             for it in ("dsn", "finisher")
             if it in request
         ]
-        return await postgres.transact_async(
-            client, connections[0], body, request.get("id"), finisher=connections[-1]
-        )
+        try:
+            return await postgres.transact_async(
+                client, connections[0], body, request.get("id"), finisher=connections[-1]
+            )
+        finally:
+            for step in late:
+                with suppress(psycopg.Error):
+                    await run_sql(*step)
+                await connections[0].commit()
 
 
 async def stray(client: AsyncClient, request: Message, ops: list[Op]) -> Message:

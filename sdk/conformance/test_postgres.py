@@ -95,7 +95,7 @@ def test_a_resend_settles_what_a_dead_caller_prepared(cluster, driver, shop, aud
     assert totals(auditor, shop, name) == (0, 0, 0)
 
 
-@pytest.mark.parametrize("sql", ["SELECT 1 / 0", "ROLLBACK; BEGIN|around"])
+@pytest.mark.parametrize("sql", ["SELECT 1 / 0", "ROLLBACK; BEGIN|raw"])
 def test_a_body_that_hides_the_end_of_its_transaction_sells_nothing(
     driver, shop, auditor, name, sql
 ):
@@ -110,7 +110,7 @@ def test_an_id_from_a_clock_that_is_hours_ahead_locks_nothing(driver, shop, audi
     assert said == {"outcome": "rejected", "field": "id"} or "hours ahead" in said["outcome"]
 
 
-@pytest.mark.parametrize("sql", ["COMMIT", "COMMIT|around"])
+@pytest.mark.parametrize("sql", ["COMMIT", "COMMIT|around", "COMMIT|raw"])
 def test_a_body_cannot_commit_its_sql_alone(driver, shop, auditor, name, sql):
     said = finish(sell(driver, shop, name, sql))["outcome"]
     assert totals(auditor, shop, name) == (0, 0, 0)
@@ -121,6 +121,8 @@ def test_sql_after_a_bodys_rollback_is_not_committed(driver, shop, auditor, name
     insert = "INSERT INTO orders VALUES ('bob')"
     endings = [
         *(f"ROLLBACK|{way}" for way in ("", "method", "query", "batch", "nested", "around")),
+        "ROLLBACK|raw",
+        f"ROLLBACK; {insert}; COMMIT|around",
         *("COMMIT", "COMMIT|method", "end", "Abort", "ROLLBACK WORK AND CHAIN"),
         "PREPARE TRANSACTION 'mine'",
         f"ROLLBACK; {insert}; COMMIT",
@@ -134,6 +136,48 @@ def test_sql_after_a_bodys_rollback_is_not_committed(driver, shop, auditor, name
             said = finish(sell(driver, shop, name, *steps, key="hide", dsn=dsn, finisher=other))
             assert totals(auditor, shop, name) == (0, 0, 0), ending
             assert "must not commit or roll back" in said["outcome"], ending
+
+
+def test_strings_are_read_as_the_session_reads_them(driver, shop, auditor, name):
+    older, insert = "SET standard_conforming_strings = off", "INSERT INTO orders VALUES ('bob')"
+    ending = f"SELECT '\\''; ROLLBACK; {insert}; END -- '"
+    said = finish(sell(driver, shop, name, older, ending))["outcome"]
+    assert totals(auditor, shop, name) == (0, 0, 0)
+    assert "must not commit" in said
+    honest = "SELECT '\\', '; end '", older, "SELECT '\\'; end '"
+    assert finish(sell(driver, shop, name, *honest))["outcome"] == "committed"
+
+
+@pytest.mark.parametrize("last, sales", [("SELECT 1", 1), ("SELECT 1 / 0", 0)])
+def test_sql_that_outlives_its_body_is_not_committed(driver, shop, auditor, name, last, sales):
+    late = [f"INSERT INTO orders VALUES ('bob')|{way}|late" for way in ("", "around")]
+    finish(sell(driver, shop, name, late[0], last))
+    assert totals(auditor, shop, name) == (sales, sales, 0)
+    finish(sell(driver, shop, name, late[1], last))
+    assert totals(auditor, shop, name) == (2 * sales, 2 * sales, 0)
+
+
+@pytest.mark.parametrize("level", ["WARNING", "NOTICE", "INFO"])
+def test_a_deferred_triggers_message_cancels_nothing(driver, shop, auditor, name, level):
+    shop.run(
+        f"""CREATE FUNCTION remark() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN RAISE {level} 'few are left'; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON orders INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION remark()"""
+    )
+    assert finish(sell(driver, shop, name))["outcome"] == "committed"
+    assert totals(auditor, shop, name) == (1, 1, 0)
+
+
+@pytest.mark.parametrize("language", ["java"], indirect=True)
+@pytest.mark.parametrize("cleanup", ["true", "false"])
+def test_jdbcs_own_savepoints_hide_no_error(driver, shop, auditor, name, cleanup):
+    options = {"dsn": f"{shop.dsn}&autosave=always&cleanupSavepoints={cleanup}", "key": "hide"}
+    said = finish(sell(driver, shop, name, "SELECT 1 / 0", **options))["outcome"]
+    assert totals(auditor, shop, name) == (0, 0, 0)
+    assert "transaction is aborted" in said
+    sale = sell(driver, shop, name, "SELECT 1 / 0|nested", **options)
+    assert (finish(sale)["outcome"], totals(auditor, shop, name)) == ("committed", (1, 1, 0))
 
 
 def test_a_body_may_use_savepoints_and_mention_a_rollback(driver, shop, auditor, name):
@@ -166,11 +210,12 @@ def test_a_body_may_take_another_role(driver, shop, auditor, name, sql):
     assert (finish(sale)["outcome"], totals(auditor, shop, name)) == ("committed", (1, 1, 0))
 
 
-def test_a_cancelled_wait_for_the_standby_sells_nothing(driver, shop, auditor, name):
+@pytest.mark.parametrize("setting", ["client_min_messages = error", "synchronous_commit = local"])
+def test_a_cancelled_wait_for_the_standby_sells_nothing(driver, shop, auditor, name, setting):
     with database(shop) as standby:
         make_synchronous(shop)
         standby.crash()
-        sale = sell(driver, shop, name, "SET client_min_messages = error")
+        sale = sell(driver, shop, name, f"SET {setting}")
         [pid] = eventually("the wait", lambda: shop.run(WAITING_FOR_A_STANDBY))
         shop.run("SELECT pg_cancel_backend(%s)", pid)
         standby.start()

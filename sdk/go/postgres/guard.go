@@ -1,38 +1,95 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"regexp"
-	"strings"
+	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"ledgerline"
 )
 
-var errEnded = errors.New("ledgerline: the body must not commit or roll back, except to a savepoint")
+var (
+	errEnded = errors.New("ledgerline: the body must not commit or roll back, except to a savepoint")
+	errConn  = errors.New("ledgerline: the body must not commit or roll back, so it may not use Tx.Conn")
+	errLate  = errors.New("ledgerline: the body has ended, so its Tx takes no more SQL")
+)
 
-// guarded keeps a body from ending its transaction, after which its SQL would commit without the sale.
+// A guard keeps a body's SQL inside its transaction. Outside, it would commit without the sale.
 // PostgreSQL cannot refuse a ROLLBACK, and behind a pooler no setting outlasts one.
+type guard struct {
+	conn *pgx.Conn
+	// Each of the body's calls holds this, so that none is under way once the body has ended.
+	calls    sync.RWMutex
+	hasEnded bool
+	// Once set, it fails the sale: a body that hid it takes its SQL for undone.
+	refusal atomic.Pointer[error]
+}
+
+func runGuarded(body Body, tx pgx.Tx) (ops []ledgerline.Op, err error) {
+	g := &guard{conn: tx.Conn()}
+	defer func() {
+		g.calls.Lock()
+		defer g.calls.Unlock()
+		g.hasEnded = true
+		err = cmp.Or(g.refused(), err)
+	}()
+	return body(guarded{tx, false, g})
+}
+
+func (g *guard) refuse(why error) { g.refusal.CompareAndSwap(nil, &why) }
+
+func (g *guard) refused() error {
+	if why := g.refusal.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+// admit says whether a call with these texts may go on. The caller calls leave in any case.
+func (g *guard) admit(queries ...string) error {
+	g.calls.RLock()
+	if g.hasEnded {
+		return errLate
+	}
+	conn := g.conn.PgConn()
+	isEnding := conn.TxStatus() == 'I'
+	for _, query := range queries {
+		isEnding = isEnding || endsATransaction(query, conn.ParameterStatus("standard_conforming_strings") != "off")
+	}
+	if isEnding {
+		g.refuse(errEnded)
+	}
+	return g.refused()
+}
+
+func (g *guard) leave() { g.calls.RUnlock() }
+
 type guarded struct {
 	pgx.Tx
 	isSavepoint bool
-	// Once set, it fails the sale: a body that hid it takes its SQL for undone.
-	refusal *error
+	*guard
 }
 
-func (g guarded) check(query string) error {
-	if g.Conn().PgConn().TxStatus() == 'I' || endsATransaction(query) {
-		*g.refusal = errEnded
-	}
-	return *g.refusal
+// Conn gives a closed connection, since an open one cannot be guarded.
+func (g guarded) Conn() *pgx.Conn {
+	defer g.leave()
+	_ = g.admit()
+	g.refuse(errConn)
+	_ = g.conn.Close(context.Background())
+	return g.conn
 }
 
 func (g guarded) end(ctx context.Context, ofSavepoint func(context.Context) error) error {
 	if !g.isSavepoint {
-		*g.refusal = errEnded
+		g.refuse(errEnded)
 	}
-	if err := g.check(""); err != nil {
+	defer g.leave()
+	if err := g.admit(); err != nil {
 		return err
 	}
 	return ofSavepoint(ctx)
@@ -42,93 +99,68 @@ func (g guarded) Commit(ctx context.Context) error   { return g.end(ctx, g.Tx.Co
 func (g guarded) Rollback(ctx context.Context) error { return g.end(ctx, g.Tx.Rollback) }
 
 func (g guarded) Begin(ctx context.Context) (pgx.Tx, error) {
-	if err := g.check(""); err != nil {
+	defer g.leave()
+	if err := g.admit(); err != nil {
 		return nil, err
 	}
 	savepoint, err := g.Tx.Begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return guarded{savepoint, true, g.refusal}, nil
+	return guarded{savepoint, true, g.guard}, nil
 }
 
 func (g guarded) Prepare(ctx context.Context, name, query string) (*pgconn.StatementDescription, error) {
-	if err := g.check(query); err != nil {
+	defer g.leave()
+	if err := g.admit(query); err != nil {
 		return nil, err
 	}
 	return g.Tx.Prepare(ctx, name, query)
 }
 
 func (g guarded) Exec(ctx context.Context, query string, arguments ...any) (pgconn.CommandTag, error) {
-	if err := g.check(query); err != nil {
+	defer g.leave()
+	if err := g.admit(query); err != nil {
 		return pgconn.CommandTag{}, err
 	}
 	return g.Tx.Exec(ctx, query, arguments...)
 }
 
 func (g guarded) Query(ctx context.Context, query string, arguments ...any) (pgx.Rows, error) {
-	return g.Tx.Query(g.cancelledIfRefused(ctx, query), query, arguments...)
+	defer g.leave()
+	if err := g.admit(query); err != nil {
+		return failed(err).Query()
+	}
+	return g.Tx.Query(ctx, query, arguments...)
 }
 
 func (g guarded) QueryRow(ctx context.Context, query string, arguments ...any) pgx.Row {
-	return g.Tx.QueryRow(g.cancelledIfRefused(ctx, query), query, arguments...)
+	defer g.leave()
+	if err := g.admit(query); err != nil {
+		return failed(err).QueryRow()
+	}
+	return g.Tx.QueryRow(ctx, query, arguments...)
 }
 
 func (g guarded) SendBatch(ctx context.Context, batch *pgx.Batch) pgx.BatchResults {
+	var queries []string
 	for _, queued := range batch.QueuedQueries {
-		ctx = g.cancelledIfRefused(ctx, queued.SQL)
+		queries = append(queries, queued.SQL)
+	}
+	defer g.leave()
+	if err := g.admit(queries...); err != nil {
+		return failed(err)
 	}
 	return g.Tx.SendBatch(ctx, batch)
 }
 
 func (g guarded) CopyFrom(ctx context.Context, table pgx.Identifier, columns []string, rows pgx.CopyFromSource) (int64, error) {
-	return g.Tx.CopyFrom(g.cancelledIfRefused(ctx, ""), table, columns, rows)
+	defer g.leave()
+	if err := g.admit(); err != nil {
+		return 0, err
+	}
+	return g.Tx.CopyFrom(ctx, table, columns, rows)
 }
 
-// With a context that has ended, pgx sends nothing, and makes the results that carry an error.
-func (g guarded) cancelledIfRefused(ctx context.Context, query string) context.Context {
-	if err := g.check(query); err != nil {
-		cancelled, cancel := context.WithCancelCause(ctx)
-		cancel(err)
-		return cancelled
-	}
-	return ctx
-}
-
-// To PostgreSQL all beyond ASCII is a letter, and a string keeps its escapes if it is continued.
-const letters = `A-Za-z_[:^ascii:]`
-
-var (
-	token = regexp.MustCompile(`(?s)--[^\r\n]*|/\*|[eE]'(?:[^'\\]|\\.|'(?:\s|--[^\r\n]*[\r\n])*')*'|'[^']*'|"[^"]*"|;` +
-		`|\$(?:[` + letters + `][\d` + letters + `]*)?\$|[` + letters + `][\d$` + letters + `]*`)
-	commentMark = regexp.MustCompile(`/\*|\*/`)
-	toSavepoint = regexp.MustCompile(`(?i); rollback( work| transaction)? to `)
-	ending      = regexp.MustCompile(`(?i); (abort|commit|end|prepare transaction|rollback) `)
-)
-
-func endsATransaction(query string) bool {
-	next := func(pattern *regexp.Regexp) (text string) {
-		if at := pattern.FindStringIndex(query); at != nil {
-			text, query = query[at[0]:at[1]], query[at[1]:]
-		}
-		return text
-	}
-	words := []string{";"}
-	for text := next(token); text != ""; text = next(token) {
-		switch {
-		case text == "/*":
-			for depth := 1; depth > 0; {
-				if next(commentMark) == "/*" {
-					depth++
-				} else {
-					depth--
-				}
-			}
-		case text[0] == '$':
-			_, query, _ = strings.Cut(query, text)
-		case !strings.ContainsAny(text, `-'"`):
-			words = append(words, text)
-		}
-	}
-	return ending.MatchString(toSavepoint.ReplaceAllString(strings.Join(words, " ")+" ", ""))
-}
+// failed makes results that carry an error, and never touch the connection.
+func failed(err error) pgx.BatchResults { return pgx.FailedBatchResults(&pgx.Batch{}, err) }

@@ -33,6 +33,7 @@ type Client struct {
 
 // A Body runs your SQL in the open transaction, and returns the operations. It must use only the
 // Tx that it is given, and not the connection. The Tx refuses to end, and its Begin makes a savepoint.
+// Its Conn closes the connection and fails the sale. Once the body has ended, the Tx takes no SQL.
 type Body func(pgx.Tx) ([]ledgerline.Op, error)
 
 // Options are for one call of [Client.Transact].

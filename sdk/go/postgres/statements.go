@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,12 +24,16 @@ SET LOCAL lock_timeout = '2s';
 INSERT INTO ledgerline_ids VALUES ('%s');
 SELECT set_config('lock_timeout', current_setting('ledgerline.lock_timeout'), true);
 DECLARE ledgerline CURSOR WITH HOLD FOR SELECT current_setting('the body must not commit')`
+	// This goes alone, so that no warning of a trigger is taken for one of PREPARE.
+	runTriggers = "SET CONSTRAINTS ALL IMMEDIATE"
 	// After an error that the body hid, PREPARE alone would roll back without a word. CLOSE fails
 	// then, and also if the body has ended the transaction.
 	// Only the role that prepares may finish, so the body's is given up, once its triggers have run.
+	// A synchronous standby must have flushed it, whatever the session's own commits wait for.
 	prepareAs = `CLOSE ledgerline;
-SET CONSTRAINTS ALL IMMEDIATE;
 SELECT set_config('role', current_setting('ledgerline.role'), false);
+SELECT set_config('synchronous_commit', 'on', true)
+WHERE current_setting('synchronous_commit') <> 'remote_apply';
 SET LOCAL client_min_messages = warning;
 PREPARE TRANSACTION `
 	// For another session that is ending the same prepared transaction.
@@ -50,10 +53,12 @@ func prepare(
 		if !isIdle(conn) {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishWithin)
 			defer cancel()
-			_, _ = conn.Exec(ctx, "ROLLBACK")
+			// A connection that the body has left busy would stay in the transaction.
+			if _, err := conn.Exec(ctx, "ROLLBACK"); err != nil {
+				_ = conn.Close(ctx)
+			}
 		}
 	}()
-	var refusal error
 	tx, err := conn.BeginTx(ctx, pgx.TxOptions{BeginQuery: fmt.Sprintf(begin, id)})
 	switch code(err) {
 	case uniqueViolation, lockNotAvailable:
@@ -62,22 +67,23 @@ func prepare(
 		err = fmt.Errorf("ledgerline: start the resolver, which makes the table of ids: %w", err)
 	}
 	if err == nil {
-		ops, err = body(guarded{tx, false, &refusal})
+		ops, err = runGuarded(body, tx)
 	}
-	if err = cmp.Or(refusal, err); err != nil {
+	if err == nil {
+		_, err = conn.Exec(ctx, runTriggers)
+	}
+	if err != nil {
 		return nil, false, err
 	}
-	// A wait for a synchronous standby that was cancelled ends with only a warning.
-	hasWarned, err := execHearingWarnings(ctx, conn.PgConn(), prepareAs+literal(gid))
-	return ops, !hasWarned, err
+	maySend, err = prepareTransaction(ctx, conn.PgConn(), gid)
+	return ops, maySend, err
 }
 
-// pgx would pass a warning only to a handler that the connection was opened with.
-func execHearingWarnings(ctx context.Context, conn *pgconn.PgConn, query string) (hasWarned bool, failure error) {
-	if conn.IsBusy() || conn.IsClosed() {
-		return false, errors.Join(errors.New("ledgerline: the body has left its connection busy or closed"), conn.Close(ctx))
-	}
-	conn.Frontend().SendQuery(&pgproto3.Query{String: query})
+// A wait for a synchronous standby that was cancelled ends with only a warning, which pgx would
+// pass only to a handler that the connection was opened with.
+func prepareTransaction(ctx context.Context, conn *pgconn.PgConn, gid string) (isPrepared bool, failure error) {
+	hasWarned := false
+	conn.Frontend().SendQuery(&pgproto3.Query{String: prepareAs + literal(gid)})
 	for err := conn.Frontend().Flush(); ; {
 		if err != nil {
 			return false, errors.Join(err, conn.Close(ctx))
@@ -86,10 +92,12 @@ func execHearingWarnings(ctx context.Context, conn *pgconn.PgConn, query string)
 		switch message, err = conn.ReceiveMessage(ctx); it := message.(type) {
 		case *pgproto3.NoticeResponse:
 			hasWarned = hasWarned || it.SeverityUnlocalized == "WARNING"
+		case *pgproto3.CommandComplete:
+			isPrepared = string(it.CommandTag) == "PREPARE TRANSACTION"
 		case *pgproto3.ErrorResponse:
 			failure = pgconn.ErrorResponseToPgError(it)
 		case *pgproto3.ReadyForQuery:
-			return hasWarned, failure
+			return isPrepared && !hasWarned, failure
 		}
 	}
 }

@@ -32,14 +32,25 @@ func withSQL(ctx context.Context, client *ledgerline.Client, r request) (answer,
 		}
 		defer options.Finisher.Close(ctx)
 	}
+	var late []func() error
 	committed, err := both.Transact(ctx, conn, options, func(tx pgx.Tx) ([]ledgerline.Op, error) {
 		for _, step := range r.SQL {
-			if err := runSQL(ctx, tx, step); err != nil && r.Key != "hide" {
+			run := func() error { return runSQL(ctx, conn, tx, strings.TrimSuffix(step, "|late")) }
+			if strings.HasSuffix(step, "|late") {
+				late = append(late, run)
+			} else if err := run(); err != nil && r.Key != "hide" {
 				return nil, err
 			}
 		}
 		return ops(r), nil
 	})
+	if len(late) > 0 {
+		_, _ = conn.Exec(ctx, "BEGIN")
+		for _, run := range late {
+			_ = run()
+		}
+		_, _ = conn.Exec(ctx, "COMMIT")
+	}
 	if errors.Is(err, postgres.ErrPending) {
 		return answer{"outcome": "pending"}, nil
 	} else if errors.Is(err, postgres.ErrLost) {
@@ -48,7 +59,7 @@ func withSQL(ctx context.Context, client *ledgerline.Client, r request) (answer,
 	return outcome(committed, err)
 }
 
-func runSQL(ctx context.Context, tx pgx.Tx, step string) (err error) {
+func runSQL(ctx context.Context, conn *pgx.Conn, tx pgx.Tx, step string) (err error) {
 	switch statement, way, _ := strings.Cut(step, "|"); way {
 	case "method":
 		if statement == "COMMIT" {
@@ -64,9 +75,11 @@ func runSQL(ctx context.Context, tx pgx.Tx, step string) (err error) {
 		batch.Queue(statement)
 		return tx.SendBatch(ctx, &batch).Close()
 	case "nested":
-		return pgx.BeginFunc(ctx, tx, func(tx pgx.Tx) error { return runSQL(ctx, tx, statement) })
+		return pgx.BeginFunc(ctx, tx, func(tx pgx.Tx) error { return runSQL(ctx, conn, tx, statement) })
 	case "around":
 		_, err = tx.Conn().Exec(ctx, statement)
+	case "raw":
+		_, err = conn.Exec(ctx, statement)
 	default:
 		_, err = tx.Exec(ctx, statement)
 	}

@@ -33,7 +33,8 @@ def transact(
 
     It makes one try, and raises as `Client.commit` does. An error of the body or of psycopg means
     that this call changed nothing. `Pending` and `Lost` mean that it has committed. A body that
-    tries to end the transaction fails, but it may use savepoints.
+    tries to end the transaction fails, but it may use savepoints. It is given a copy of the
+    connection, which takes no SQL once the body has ended.
 
     With an `id`, saved beforehand, it takes effect at most once however often it is called. `app`
     is the token's application, by default LEDGERLINE_APP. Behind a pooler, `finisher` must be a

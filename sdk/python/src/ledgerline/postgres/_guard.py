@@ -1,89 +1,81 @@
-"""Keeps a body from ending its transaction, after which its SQL could commit without the sale.
+"""Keeps a body's SQL inside its transaction. Outside, it could commit without the sale.
 
-PostgreSQL cannot refuse a ROLLBACK, and behind a pooler no setting outlasts one.
+PostgreSQL cannot refuse a ROLLBACK, and behind a pooler no setting outlasts one. So the rule is
+kept in `Connection.wait`, through which psycopg does all its I/O, for any cursor, under the lock.
 """
 
-import re
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from functools import cache
+import copy
+import inspect
+from collections.abc import Callable, Generator
 from typing import Any, NoReturn
 
 import psycopg
 from psycopg import sql
+from psycopg.pq import TransactionStatus
 
-REFUSAL = "the body must not commit or roll back, except to a savepoint"
-# To PostgreSQL all beyond ASCII is a letter, and a string keeps its escapes if it is continued.
-LETTER = r"[^\x00-@\[-^`{-\x7f]"
-TOKEN = re.compile(
-    r"""--[^\r\n]*|/\*|[eE]'(?:[^'\\]|\\.|'(?:\s|--[^\r\n]*[\r\n])*')*'|'[^']*'|"[^"]*"|;"""
-    rf"|\$(?:{LETTER}(?:{LETTER}|\d)*)?\$|{LETTER}(?:{LETTER}|[\d$])*",
-    re.DOTALL | re.ASCII,
-)
-COMMENT_MARK = re.compile(r"/\*|\*/")
-ENDING = re.compile(
-    r"; (abort|commit|end|prepare transaction|rollback(?!( work| transaction)? to )) ", re.I
-)
-# Of the connections whose bodies are running. A body's cursor may outlive it.
-_refusals: dict[Any, Callable[[], NoReturn]] = {}
+from ._scanner import ends_a_transaction
+
+ENDED = "the body must not commit or roll back, except to a savepoint"
+LATE = "the body has ended, so its connection takes no more SQL"
 
 
-def ends_a_transaction(query: str) -> bool:
-    words, at = [";"], 0
-    while token := TOKEN.search(query, at):
-        text, at = token[0], token.end()
-        if text == "/*":
-            depth = 1
-            while depth and (mark := COMMENT_MARK.search(query, at)):
-                depth, at = depth + (1 if mark[0] == "/*" else -1), mark.end()
-        elif text[0] == "$":
-            at = max(at, query.find(text, at) + len(text))
-        elif text[0] != "-" and text[-1] not in "'\"":
-            words.append(text)
-    return bool(ENDING.search(" ".join(words) + " "))
+class Guard:
+    def __init__(self, connection: Any) -> None:
+        self._connection, self._unguarded_wait = connection, connection.wait
+        self._has_ended, self._refusal = False, ""
+
+    def run(self, body: Callable[[Any], Any]) -> Generator[Any, Any, Any]:
+        """The body gets a copy of the connection, which stays guarded for good."""
+        connection = self._connection
+        # The body may know the connection by another name too.
+        connection.wait = self._wait
+        connection.commit = connection.rollback = lambda: self._refuse(ENDED)
+        lent = copy.copy(connection)
+        # It belongs to no pool, and need not be closed.
+        lent._adapters, lent._pool = connection.adapters, None
+        try:
+            return (yield body(lent))
+        finally:
+            try:
+                # What holds the lock, such as a COPY, cannot be stopped halfway.
+                yield connection.lock.acquire()
+                self._has_ended = True
+                connection.lock.release()
+            finally:
+                self._has_ended = True
+                del connection.wait, connection.commit, connection.rollback
+            if not connection.closed and connection.pgconn.pipeline_status:
+                # Only the work that began the pipeline could end it.
+                self._refusal = "the body has left a pipeline open"
+                connection.pgconn.finish()
+
+    def check(self) -> None:
+        """A body that hid a refusal takes its SQL for undone, or for done."""
+        if self._refusal:
+            self._refuse(self._refusal)
+
+    def _refuse(self, why: str) -> NoReturn:
+        self._refusal = self._refusal or why
+        raise psycopg.ProgrammingError(why)
+
+    def _wait(self, work: Any, *arguments: Any, **options: Any) -> Any:
+        if self._has_ended:
+            self._refuse(LATE)
+        info = self._connection.info
+        is_standard = info.parameter_status("standard_conforming_strings") != "off"
+        if info.transaction_status == TransactionStatus.IDLE or ends_a_transaction(
+            _text_of(work, info.encoding), is_standard
+        ):
+            self._refuse(ENDED)
+        return self._unguarded_wait(work, *arguments, **options)
 
 
-def _text_of(query: Any, cursor: Any) -> str:
+def _text_of(work: Any, encoding: str) -> str:
+    """`work` is a cursor's generator that has not begun, so its locals are its arguments."""
+    given = inspect.getgeneratorlocals(work) if inspect.isgenerator(work) else {}
+    query = given.get("query", given.get("statement")) or ""
     if isinstance(query, bytes):
-        return query.decode(cursor.connection.info.encoding)
+        return query.decode(encoding, "replace")
     if isinstance(query, sql.Composable):
-        return query.as_string(cursor)
-    return query if isinstance(query, str) else sql.as_string(query, cursor)
-
-
-@cache
-def _checking(cursor: type[Any]) -> type[Any]:
-    def checked(name: str) -> Callable[..., Any]:
-        def run(self: Any, *arguments: Any, **options: Any) -> Any:
-            query = arguments[0] if arguments else options.get("query", options.get("statement"))
-            refuse = _refusals.get(self.connection)
-            if refuse and ends_a_transaction(_text_of(query, self)):
-                refuse()
-            return getattr(cursor, name)(self, *arguments, **options)
-
-        return run
-
-    methods = {name: checked(name) for name in ("execute", "executemany", "stream", "copy")}
-    return type(cursor.__name__, (cursor,), methods)
-
-
-@contextmanager
-def guarded(connection: Any) -> Iterator[None]:
-    """Raises at its end too, since a body that hid the refusal takes its SQL for undone."""
-    was_refused, factory = False, connection.cursor_factory
-
-    def refuse() -> NoReturn:
-        nonlocal was_refused
-        was_refused = True
-        raise psycopg.ProgrammingError(REFUSAL)
-
-    # The body may know the connection by another name, so no wrapper would do.
-    connection.cursor_factory = _checking(factory)
-    connection.commit = connection.rollback = _refusals[connection] = refuse
-    try:
-        yield
-    finally:
-        connection.cursor_factory = factory
-        del connection.commit, connection.rollback, _refusals[connection]
-    if was_refused:
-        refuse()
+        return query.as_string(given["self"])
+    return query if isinstance(query, str) else sql.as_string(query, given["self"])

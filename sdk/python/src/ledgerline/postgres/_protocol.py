@@ -20,7 +20,7 @@ from .._ids import date_ms_of
 from .._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unresolvable
 from .._stores import Op
 from .._sync import Client
-from ._guard import guarded
+from ._guard import Guard
 
 T = TypeVar("T")
 Steps: TypeAlias = Generator[Any, Any, T]
@@ -35,12 +35,16 @@ SET LOCAL lock_timeout = '2s';
 INSERT INTO ledgerline_ids VALUES ({id});
 SELECT set_config('lock_timeout', current_setting('ledgerline.lock_timeout'), true);
 DECLARE ledgerline CURSOR WITH HOLD FOR SELECT current_setting('the body must not commit')"""
+# This goes alone, so that no warning of a trigger is taken for one of PREPARE.
+RUN_TRIGGERS = "SET CONSTRAINTS ALL IMMEDIATE"
 # After an error that the body hid, PREPARE alone would roll back without a word. CLOSE fails then,
 # and also if the body has ended the transaction.
 # Only the role that prepares may finish, so the body's is given up, once its triggers have run.
+# A synchronous standby must have flushed it, whatever the session's own commits wait for.
 PREPARE = """CLOSE ledgerline;
-SET CONSTRAINTS ALL IMMEDIATE;
 SELECT set_config('role', current_setting('ledgerline.role'), false);
+SELECT set_config('synchronous_commit', 'on', true)
+WHERE current_setting('synchronous_commit') <> 'remote_apply';
 SET LOCAL client_min_messages = warning;
 PREPARE TRANSACTION {}"""
 # For another session that is ending the same prepared transaction.
@@ -94,6 +98,8 @@ def transaction(
     app = app or os.environ.get("LEDGERLINE_APP", "")
     if any(it.info.transaction_status != TransactionStatus.IDLE for it in connections):
         raise psycopg.ProgrammingError("the connection is closed, or in a transaction already")
+    if any(it.pgconn.pipeline_status for it in connections):
+        raise psycopg.ProgrammingError("the connection is in a pipeline: begin that in the body")
     cluster = yield client._run(client._cluster.first_name())
     # Another cluster, or another application's token, would call any id cancelled.
     client = client._bound_to(cluster, app)
@@ -160,7 +166,7 @@ def _prepare(
     def hear(notice: errors.Diagnostic) -> None:
         severities.append(notice.severity_nonlocalized)
 
-    # An earlier cursor is not guarded. What it ran after a rollback would be committed at once.
+    # psycopg then begins the transaction, at the connection's level of isolation.
     yield connection.set_autocommit(False)
     try:
         try:
@@ -172,17 +178,24 @@ def _prepare(
                 "there is no table ledgerline_ids, which the resolver makes. Start that: "
                 "python -m ledgerline.postgres resolve DSN"
             ) from missing
-        with guarded(connection):
-            ops = yield body(connection)
+        guard = Guard(connection)
+        ops = yield from guard.run(body)
+        guard.check()
         if not isinstance(ops, Sequence) or not all(isinstance(it, Op) for it in ops):
             raise TypeError("the body must return a list of operations")
+        yield connection.execute(RUN_TRIGGERS, prepare=False)
         connection.add_notice_handler(hear)
         try:
-            yield connection.execute(sql.SQL(PREPARE).format(gid), prepare=False)
+            # Work that the body left running may have been refused meanwhile.
+            guard.check()
+            answers = yield connection.execute(sql.SQL(PREPARE).format(gid), prepare=False)
         finally:
             connection.remove_notice_handler(hear)
+        while answers.nextset():
+            pass
         # A wait for a synchronous standby that was cancelled ends with only a warning.
-        return None if "WARNING" in severities else ops
+        is_prepared = answers.statusmessage == "PREPARE TRANSACTION" and "WARNING" not in severities
+        return ops if is_prepared else None
     finally:
         with suppress(psycopg.Error):
             if connection.info.transaction_status != TransactionStatus.IDLE:

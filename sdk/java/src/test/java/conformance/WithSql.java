@@ -9,9 +9,12 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Savepoint;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 
 /** The driver's call {@code postgres}. */
 final class WithSql {
@@ -19,26 +22,35 @@ final class WithSql {
 
   static Map<String, ?> run(LedgerlineClient client, Driver.Request request, List<Op> ops)
       throws OutcomeUnknownException {
-    Postgres.Body body =
-        connection -> {
-          for (String step : request.sql()) {
-            try {
-              String[] parts = (step + "|").split("\\|", -1);
-              runSql(connection, parts[0], parts[1]);
-            } catch (SQLException failure) {
-              if (!"hide".equals(request.key())) {
-                throw failure;
+    try (Postgres postgres = Postgres.of(client);
+        Connection raw = connect(request.dsn());
+        Connection finisher = request.finisher() == null ? raw : connect(request.finisher())) {
+      List<Callable<?>> late = new ArrayList<>();
+      Postgres.Body body =
+          connection -> {
+            for (String step : request.sql()) {
+              try {
+                String[] parts = (step + "|").split("\\|", -1);
+                if (step.endsWith("|late")) {
+                  Statement statement = statementOf(raw, connection, parts[1]);
+                  late.add(() -> statement.execute(parts[0]));
+                } else {
+                  runSql(raw, connection, parts[0], parts[1]);
+                }
+              } catch (SQLException failure) {
+                if (!"hide".equals(request.key())) {
+                  throw failure;
+                }
               }
             }
-          }
-          return ops;
-        };
-    try (Postgres postgres = Postgres.of(client);
-        Connection connection = connect(request.dsn());
-        Connection finisher =
-            request.finisher() == null ? connection : connect(request.finisher())) {
-      return Driver.outcome(
-          postgres.transact(connection, finisher, Optional.ofNullable(request.id()), body));
+            return ops;
+          };
+      try {
+        return Driver.outcome(
+            postgres.transact(raw, finisher, Optional.ofNullable(request.id()), body));
+      } finally {
+        late.forEach(it -> new FutureTask<>(it).run());
+      }
     } catch (Postgres.IncompleteException incomplete) {
       return Map.of("outcome", incomplete.isLost() ? "lost" : "pending");
     } catch (SQLException failure) {
@@ -46,8 +58,25 @@ final class WithSql {
     }
   }
 
-  private static void runSql(Connection connection, String sql, String way) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
+  private static Statement statementOf(Connection raw, Connection connection, String way)
+      throws SQLException {
+    return switch (way) {
+      case "raw" -> raw.createStatement();
+      case "around" ->
+          connection
+              .getMetaData()
+              .getSchemas()
+              .getStatement()
+              .unwrap(Statement.class)
+              .getConnection()
+              .createStatement();
+      default -> connection.createStatement();
+    };
+  }
+
+  private static void runSql(Connection raw, Connection connection, String sql, String way)
+      throws SQLException {
+    try (Statement statement = statementOf(raw, connection, way)) {
       switch (way) {
         case "method" -> {
           if (sql.equals("COMMIT")) {
@@ -70,7 +99,6 @@ final class WithSql {
             throw failure;
           }
         }
-        case "around" -> statement.unwrap(Statement.class).execute(sql);
         default -> statement.execute(sql);
       }
     }

@@ -18,7 +18,8 @@ import java.util.UUID;
 public final class Postgres implements AutoCloseable {
   /**
    * Runs your SQL in the open transaction, and returns the operations. It must use only the
-   * connection that it is given, which refuses to end the transaction.
+   * connection that it is given, which refuses to end the transaction, and takes no SQL once the
+   * body has ended.
    */
   @FunctionalInterface
   public interface Body {

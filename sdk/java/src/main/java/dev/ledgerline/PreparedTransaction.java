@@ -23,16 +23,21 @@ record PreparedTransaction(UUID id, String gid) {
       DECLARE ledgerline CURSOR WITH HOLD FOR SELECT current_setting('the body must not commit')\
       """;
 
+  /** This goes alone, so that no warning of a trigger is taken for one of PREPARE. */
+  private static final String RUN_TRIGGERS = "SET CONSTRAINTS ALL IMMEDIATE";
+
   /**
    * After an error that the body hid, PREPARE alone would roll back without a word. CLOSE fails
    * then, and also if the body has ended the transaction. Only the role that prepares may finish,
-   * so the body's is given up, once its triggers have run.
+   * so the body's is given up, once its triggers have run. A synchronous standby must have flushed
+   * it, whatever the session's own commits wait for.
    */
   private static final String PREPARE =
       """
       CLOSE ledgerline;
-      SET CONSTRAINTS ALL IMMEDIATE;
       SELECT set_config('role', current_setting('ledgerline.role'), false);
+      SELECT set_config('synchronous_commit', 'on', true)
+      WHERE current_setting('synchronous_commit') <> 'remote_apply';
       SET LOCAL client_min_messages = warning;
       PREPARE TRANSACTION \
       """;
@@ -54,7 +59,12 @@ record PreparedTransaction(UUID id, String gid) {
       if (!begin(statement)) {
         return Optional.empty();
       }
-      List<Op> ops = Guard.run(body, connection);
+      Guard guard = new Guard(connection);
+      List<Op> ops = guard.run(body);
+      guard.check();
+      statement.execute(RUN_TRIGGERS);
+      // Work that the body left running may have been refused meanwhile.
+      guard.check();
       statement.execute(PREPARE + name());
       isOpen = false;
       // A wait for a synchronous standby that was cancelled ends with only a warning.
