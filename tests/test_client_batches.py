@@ -77,6 +77,29 @@ def test_a_refused_token_rejects_every_commit_of_a_batch(secure_cluster, batches
     assert {(type(end), end.status) for end in ends} == {(Rejected, 401)} and batches
 
 
+@pytest.mark.parametrize("status", [400, 403, 413, 500])
+def test_a_batch_that_is_refused_for_one_commit_fails_no_other(monkeypatch, status):
+    def answer(request):
+        if b"poison" in request.content:
+            refused.append(request.url.path)
+            return httpx.Response(status if "batch" in refused[-1] else 400, json={"detail": "no"})
+        asked = json.loads(request.content)
+        results = [
+            {"index": n, "status": 200, "outcome": "committed", "id": it["id"], "timestamp": "1"}
+            for n, it in enumerate(asked.get("transactions", [asked]))
+        ]
+        whole = {"results": results, "window": 99}
+        return httpx.Response(200, json=whole if "transactions" in asked else results[0])
+
+    refused, played = [], httpx.MockTransport(answer)
+    monkeypatch.setattr("httpx._client.AsyncHTTPTransport", lambda **_: played)
+    values = ["ada", "poison"] * 20
+    ends = in_tasks("127.0.0.1:1", [([seats.put("A", "1", it)], None) for it in values])
+    assert {type(end) for end in ends[::2]} == {Committed}
+    assert Committed not in map(type, ends[1::2])
+    assert "/v1/batch" in refused
+
+
 def test_large_commits_do_not_make_a_batch_too_large(cluster):
     commits = [([seats.put("A", str(n), "x" * 200_000)], None) for n in range(30)]
     assert {type(end) for end in in_tasks(cluster.urls, commits)} == {Committed}

@@ -150,6 +150,33 @@ def test_a_job_that_was_given_the_transaction_stops_the_commit_until_it_ends(cli
     assert client.read(seats.scan("p")).items == []
 
 
+@pytest.mark.parametrize("way", ["by position", "by name", "in a thread's list"])
+def test_work_that_is_on_its_way_to_a_worker_stops_the_commit(client, way):
+    def pay(txn):
+        has_returned.wait(PATIENCE)
+
+    def body(txn):
+        txn.write(seats.put("p", "early", "v"))
+        if way == "by position":
+            pool.submit(pay, txn)
+        elif way == "by name":
+            pool.submit(pay, txn=txn)
+        else:
+            threading.Thread(target=pay, args=[txn]).start()
+
+    has_returned = threading.Event()
+    with ThreadPoolExecutor(1) as pool:
+        # The worker then waits for a job.
+        pool.submit(int).result()
+        client.read_all()
+        try:
+            with pytest.raises(RuntimeError, match="returned before"):
+                client.transact(body)
+        finally:
+            has_returned.set()
+    assert client.read(seats.scan("p")).items == []
+
+
 def test_a_thread_that_has_done_its_part_may_take_a_moment_to_end(client):
     def body(txn):
         def pay():

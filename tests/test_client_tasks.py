@@ -7,7 +7,6 @@ from types import SimpleNamespace
 import pytest
 
 from harness import PATIENCE, seats
-from known_issues import StillBroken, known_issue
 from ledgerline import AsyncClient, _tasks
 
 SALE = seats.put("p", "k", "v")
@@ -81,8 +80,35 @@ def test_an_inner_task_that_the_body_has_not_cancelled_stops_it(cluster, client,
     assert client.read(seats.get("p", "k")) is None
 
 
-@known_issue("python-3-10-refuses-a-finished-body")
-def test_a_cancelled_task_may_end_slowly_under_python_3_10(cluster, monkeypatch):
+def plain_factory(loop, work, **options):
+    return asyncio.Task(work, loop=loop, **options)
+
+
+FACTORIES = [None, plain_factory, *filter(None, [getattr(asyncio, "eager_task_factory", None)])]
+
+
+@pytest.mark.parametrize("factory", FACTORIES)
+def test_a_failed_task_stops_the_commit_whichever_factory_the_program_sets(
+    cluster, client, factory
+):
+    async def pay(txn):
+        raise LookupError("no price")
+
+    async def body(txn):
+        txn.write(SALE)
+        await asyncio.wait([asyncio.create_task(pay(txn))])
+
+    async def work():
+        for _ in range(2):
+            asyncio.get_running_loop().set_task_factory(factory)
+            with pytest.raises(RuntimeError, match="work failed"):
+                await transact(cluster, body)
+
+    asyncio.run(work())
+    assert client.read(seats.get("p", "k")) is None
+
+
+def test_a_cancelled_task_may_end_slowly_under_python_3_10(cluster, client, monkeypatch):
     async def body(txn):
         txn.write(SALE)
         task = asyncio.create_task(clear_up_very_slowly(txn))
@@ -97,9 +123,5 @@ def test_a_cancelled_task_may_end_slowly_under_python_3_10(cluster, monkeypatch)
                 await asyncio.sleep(0)
 
     monkeypatch.setattr(_tasks, "sys", SimpleNamespace(version_info=(3, 10)))
-    try:
-        asyncio.run(transact(cluster, body))
-    except RuntimeError as refusal:
-        if "returned before" in str(refusal):
-            raise StillBroken("a body that had cancelled its task was refused") from refusal
-        raise
+    asyncio.run(transact(cluster, body))
+    assert client.read(seats.get("p", "k"))

@@ -467,3 +467,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [autosave-hides-an-sql-error](autosave-hides-an-sql-error.md): With pgjdbc's `autosave`, a sale committed after an SQL error that its body hid
 - [sale-does-not-await-its-standby](sale-does-not-await-its-standby.md): A sale did not await its synchronous standby, and the manual's first step stopped that standby
 - [triggers-message-cancels-every-sale](triggers-message-cancels-every-sale.md): A deferred trigger's message cancelled every sale
+- [newer-python-commits-without-a-pool-job](newer-python-commits-without-a-pool-job.md): From Python 3.13, `transact` committed without a pool's job
+- [task-factory-hides-a-failure](task-factory-hides-a-failure.md): A program's own task factory hid a failed task from `transact`
+- [python-3-10-refuses-a-finished-body](python-3-10-refuses-a-finished-body.md): Under Python 3.10, `transact` refused a body that had cancelled its task

@@ -15,7 +15,7 @@
 | Go | Any goroutine |
 | Java | Any thread or pool's job whose future is not returned |
 | TypeScript | A callback, or a promise that is not returned and waits for a timer or for input |
-| Python | A thread or job that reaches the transaction only through an object or a list |
+| Python | A thread or job that reaches the transaction only through an object, or a list within its arguments |
 
 **Cause.** When the body returns, the client has seen the same calls as from a body that is done. These runtimes do not say who else holds the transaction.
 

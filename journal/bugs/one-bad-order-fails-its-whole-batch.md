@@ -8,6 +8,8 @@
 
 **Fix.** Requests are split with [`Verbatim`](one-claim-makes-the-feed-crash-coordinators.md), which checks only the syntax. The order gets its own 400 from the parser of documents, with the right `field`.
 
+The Python client no longer trusts that nothing can fail a whole batch, since a proxy or an older coordinator may. After any status that the content could have caused, each member is sent again alone (`test_a_batch_that_is_refused_for_one_commit_fails_no_other` in `tests/test_client_batches.py`). The other clients' streams answer each call by itself.
+
 **Test.** `a_reserved_name_anywhere_in_a_transaction_fails_only_that_one` in `crates/api/src/tests/batches.rs`.
 
 **Cost.** None. `RawValue` went over each text twice, and `Verbatim` does so once.

@@ -28,7 +28,7 @@ If a conflict has failed the work, the body runs again.
 |---|---|
 | Note each task that reads or writes | Built. It misses one that fails before its first write, which is the usual case. |
 | Also search the body's variables once it has returned | Built. It misses a task that a helper has started. |
-| **A task factory, which calls the loop's earlier one** | Chosen. An eager factory is left alone, since anyio knows it by its code. |
+| **A task factory, which calls the loop's earlier one** | Chosen. An eager factory was [at first](task-factory-hides-a-failure.md) left alone, since anyio knows it by its code. |
 
 **Not seen** are [the failures that a body hides](hidden-failure-commits-the-rest.md). TypeScript cannot see what a generator holds, so after a write it refuses even one that is harmless.
 

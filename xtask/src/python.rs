@@ -8,6 +8,11 @@ use anyhow::{Context, Result, ensure};
 use crate::{root, stages};
 
 const REQUIREMENTS: &str = "tests/requirements.txt";
+/// The oldest Python that the client supports, and the newest.
+const OTHER_VERSIONS: [&str; 2] = ["3.10", "3.15"];
+/// The client's tests that depend on the interpreter.
+const OF_THE_INTERPRETER: &str = "tests/test_client.py tests/test_client_documents.py \
+    tests/test_client_misuse.py tests/test_client_tasks.py tests/test_transact_with_id.py";
 const CORES_PER_SCRIPT: usize = 3;
 const CORES_PER_TEST: usize = 4;
 
@@ -34,6 +39,33 @@ pub fn test(arguments: &[String]) -> Result<()> {
 pub fn test_all() -> Result<()> {
     let workers = (thread::available_parallelism()?.get() / CORES_PER_TEST).max(1);
     test(&["--dist=worksteal".into(), format!("-n{workers}")])
+}
+
+/// The client looks into frames, tasks and thread pools, which change from version to version.
+pub fn test_other_versions() -> Result<()> {
+    let mut failure = Ok(());
+    for version in OTHER_VERSIONS {
+        let prefix = root().join("target/python").join(version);
+        let python = || Command::new(prefix.join("bin/python"));
+        if !prefix.join("bin/pip").exists() {
+            let create =
+                format!("create -q -y --channel conda-forge python={version} pip --prefix");
+            let mut micromamba = Command::new("micromamba");
+            match run(micromamba.args(create.split(' ')).arg(&prefix), "") {
+                Err(error) if env::var_os("LEDGERLINE_REQUIRE_TOOLS").is_none() => {
+                    eprintln!("SKIPPED: Python {version}, which needs micromamba. {error:#}.");
+                    continue;
+                }
+                created => created?,
+            }
+        }
+        let install = "-m pip install -q --no-warn-script-location --root-user-action=ignore";
+        run(&mut python(), &format!("{install} -r tests/requirements-client.txt"))?;
+        let mut pytest = python();
+        pytest.env("LEDGERLINE_BINARY", env::current_exe()?.with_file_name("ledgerline"));
+        failure = failure.and(run(&mut pytest, &format!("-m pytest -n2 {OF_THE_INTERPRETER}")));
+    }
+    failure
 }
 
 /// Runs the open bugs' scripts on the release build, for which their limits were chosen.

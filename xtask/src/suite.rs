@@ -44,6 +44,7 @@ fn real() -> Result<()> {
         ("unit tests", &units),
         ("cluster tests", &|| rust("--test cluster")),
         ("Python tests", &python::test_all),
+        ("other versions of Python", &python::test_other_versions),
         ("conformance", &|| sdk::build().and_then(|()| sdk::conform(&[]))),
     ]);
     // These hold clusters to the five seconds under load, so nothing else may keep the disk busy.

@@ -5,7 +5,6 @@ import copy
 import inspect
 import os
 import sys
-import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import closing
@@ -28,7 +27,7 @@ from ._tasks import (
     mark_new_tasks,
     unseen_failure,
 )
-from ._threads import GRACE_S, POLL_S, has_busy_thread
+from ._threads import GRACE_S, POLL_S, Threads
 from ._values import work_in
 
 T = TypeVar("T")
@@ -211,7 +210,7 @@ class AsyncTransaction(Interactive):
 
     async def _run(self, body: Callable[["AsyncTransaction"], Awaitable[T]]) -> T:
         mark_new_tasks(self)
-        references, threads, started = sys.getrefcount(self), threading.enumerate(), Started()
+        references, threads, started = sys.getrefcount(self), Threads(), Started()
         try:
             value = await body(self)
             work = work_in(value)
@@ -229,7 +228,7 @@ class AsyncTransaction(Interactive):
             if (failure := unseen_failure(task, self)) is not None:
                 self._fail(failure)
         is_reading, deadline = self._unanswered_reads > 0, time.monotonic() + GRACE_S
-        while sys.getrefcount(self) > references and has_busy_thread(self, threads):
+        while sys.getrefcount(self) > references and threads.is_any_busy_with(self):
             if time.monotonic() > deadline:
                 self._end(work, has_stray_work=True)
             await asyncio.sleep(POLL_S)

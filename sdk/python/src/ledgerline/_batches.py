@@ -39,6 +39,8 @@ STUCK = 0.5
 # The library's timeout starts afresh with each line. A batch is given up this long after its own.
 GRACE = 0.25
 OVERDUE = Silence("ReadTimeout", timed_out=True)
+# These statuses speak of the token, the address or the load, and so are true of each member.
+WHATEVER_THE_CONTENT = 401, 404, 408, 429, 502, 503, 504
 
 
 class Batch:
@@ -87,10 +89,14 @@ class Batch:
         return int(line["window"])
 
     def hear_problem(self, response: httpx.Response, body: bytes) -> None:
-        """What is said of the whole batch is true of each member."""
-        problem = json_or_none(body)
+        """A problem that the content may have caused says nothing of any one member."""
+        problem, status = json_or_none(body), response.status_code
         for index, (send, _) in enumerate(self.members):
-            self._tell(index, send.reply(response.status_code, problem, response.headers))
+            reply = send.reply(status, problem, response.headers)
+            if status not in WHATEVER_THE_CONTENT:
+                is_unsure = isinstance(reply, Silence) or status >= 500
+                reply = Silence(f"HTTP {status} for its batch", is_unsure, must_go_alone=True)
+            self._tell(index, reply)
 
     def is_answered(self) -> bool:
         return len(self._answered) == len(self.members)

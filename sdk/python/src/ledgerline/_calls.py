@@ -154,6 +154,7 @@ class Exchange:
     has_begun: bool = False
     # No send was taken, and the id has turned out to be dated ahead of the cluster.
     is_misdated: bool = False
+    goes_alone: bool = False
     failure: str = "no answer came before the timeout"
 
     def send_to(self, coordinator: str, wait: float, kind: Kind) -> Send:
@@ -164,7 +165,9 @@ class Exchange:
         else:
             content = f'{self.request[:-1]},"timeout_ms":{timeout_ms}}}'.encode()
         self.has_begun = True
-        return Send(self.method, coordinator, path, content, min(wait, left), self.accepts, kind)
+        send = Send(self.method, coordinator, path, content, min(wait, left), self.accepts, kind)
+        send.goes_alone = self.goes_alone
+        return send
 
     def accepts(self, status: int, body: Json) -> bool:
         """False for what a proxy may have written, and for the answer to any other request."""
@@ -522,6 +525,7 @@ class Cluster:
                             break
                     reply = Silence(reply.body["detail"], is_taken)
                 exchange.unanswered |= reply.may_have_arrived
+                exchange.goes_alone |= reply.must_go_alone
                 if id and (exchange.unanswered or patient):
                     # It must now be sent as it is.
                     self._unchecked.pop(id, None)

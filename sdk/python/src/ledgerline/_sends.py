@@ -28,6 +28,8 @@ class Silence:
     why: str
     may_have_arrived: bool = True
     timed_out: bool = False
+    # Its batch was refused as a whole, perhaps because of another member.
+    must_go_alone: bool = False
 
     @staticmethod
     def after(failure: Exception) -> "Silence":
@@ -53,9 +55,10 @@ class Send:
     kind: Kind
     # Those in the content, if it is shared.
     reads: Sequence[str] = ()
+    goes_alone: bool = False
 
     def is_batched(self) -> bool:
-        return self.path == COMMIT_PATH or self.kind == "shared"
+        return (self.path == COMMIT_PATH and not self.goes_alone) or self.kind == "shared"
 
     def request(
         self, connection: httpx.Client | httpx.AsyncClient, timeout: float

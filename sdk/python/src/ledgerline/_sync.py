@@ -20,7 +20,7 @@ from ._interactive import Interactive
 from ._outcomes import Aborted, Committed, Rejected
 from ._sends import Step
 from ._stores import Op, Page, Read
-from ._threads import GRACE_S, POLL_S, has_busy_thread
+from ._threads import GRACE_S, POLL_S, Threads
 from ._values import work_in
 
 T = TypeVar("T")
@@ -234,14 +234,14 @@ class Transaction(Interactive):
             return self._client._run(self._read(reads))
 
     def _run(self, body: Callable[["Transaction"], T]) -> T:
-        references, threads = sys.getrefcount(self), threading.enumerate()
+        references, threads = sys.getrefcount(self), Threads()
         try:
             value = body(self)
         finally:
             self._close()
         is_busy, deadline = self._unanswered_reads > 0, time.monotonic() + GRACE_S
         # Threads are searched only if something still has this.
-        while sys.getrefcount(self) > references and has_busy_thread(self, threads):
+        while sys.getrefcount(self) > references and threads.is_any_busy_with(self):
             if time.monotonic() > deadline:
                 is_busy = True
                 break

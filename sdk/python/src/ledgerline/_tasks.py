@@ -16,7 +16,6 @@ TURNS = 50
 
 _marks: ContextVar[tuple["weakref.ref[Any]", ...]] = ContextVar("ledgerline_marks", default=())
 _started: ContextVar["weakref.ref[Started] | None"] = ContextVar("ledgerline_started", default=None)
-_watched: "weakref.WeakSet[asyncio.AbstractEventLoop]" = weakref.WeakSet()
 
 
 class Started:
@@ -25,25 +24,45 @@ class Started:
     def __init__(self) -> None:
         self.tasks: list[asyncio.Task[Any]] = []
         _started.set(weakref.ref(self))
-        if (loop := asyncio.get_running_loop()) not in _watched:
-            _watched.add(loop)
-            _watch(loop)
+        loop = asyncio.get_running_loop()
+        # The program may have set a factory of its own since the last body.
+        if not hasattr(factory := loop.get_task_factory(), "notes_tasks"):
+            factory = _watching(factory)
+            vars(factory)["notes_tasks"] = True
+            loop.set_task_factory(factory)
 
 
-def _watch(loop: asyncio.AbstractEventLoop) -> None:
-    earlier: Any = loop.get_task_factory()
+def _watching(factory: Any) -> Any:
+    # anyio knows an eager factory by its code, and calls the constructor in it directly.
+    if sys.version_info >= (3, 12):
+        if getattr(factory, "__code__", None) is asyncio.eager_task_factory.__code__:
+            return asyncio.create_eager_task_factory(_noting(factory.__closure__[0].cell_contents))
+    return _noting(factory or (lambda loop, work, **how: asyncio.Task(work, loop=loop, **how)))
 
-    def create(loop: asyncio.AbstractEventLoop, work: Any, **options: Any) -> Any:
-        task = (
-            earlier(loop, work, **options) if earlier else asyncio.Task(work, loop=loop, **options)
-        )
+
+def _noting(make: Any) -> Any:
+    def make_and_note(*arguments: Any, **options: Any) -> Any:
+        task = make(*arguments, **options)
         if (reference := _started.get()) and (started := reference()):
             started.tasks.append(task)
+            if sys.version_info < (3, 11):
+                _note_cancellation(task)
         return task
 
-    # anyio knows an eager factory by its code, so it would be misled by a wrapper.
-    if "eager" not in getattr(earlier, "__qualname__", ""):
-        loop.set_task_factory(create)
+    return make_and_note
+
+
+def _note_cancellation(task: Any) -> None:
+    """`Task.cancelling` came with Python 3.11. A strong reference would make a cycle."""
+    reference = weakref.ref(task)
+
+    def cancel(*arguments: Any, **options: Any) -> bool:
+        task: Any = reference()
+        if is_cancelled := task is not None and type(task).cancel(task, *arguments, **options):
+            task.is_cancelling = True
+        return bool(is_cancelled)
+
+    task.cancel = cancel
 
 
 def mark_new_tasks(owner: object) -> None:
@@ -60,7 +79,7 @@ def is_marked(task: "asyncio.Task[Any]", owner: object) -> bool:
 def is_cancelling(task: "asyncio.Task[Any]") -> bool:
     if sys.version_info >= (3, 11):
         return task.cancelling() > 0
-    return False
+    return hasattr(task, "is_cancelling")
 
 
 async def end_by_cancellation(tasks: Sequence["asyncio.Task[Any]"], timeout: float) -> bool:

@@ -4,12 +4,11 @@ A transaction is new for each run, so only its body can have started them. A wor
 one later is not counted: it may go on naming it long after its part is done.
 """
 
-import gc
-import sys
+import itertools
 import threading
-from collections.abc import Collection, Iterator
+import weakref
 from concurrent.futures import thread as pools
-from types import FrameType
+from functools import cache
 from typing import Any
 
 from ._values import reaches
@@ -18,34 +17,46 @@ from ._values import reaches
 GRACE_S = 1.0
 POLL_S = 0.001
 
-
-def has_busy_thread(transaction: object, older: Collection[threading.Thread]) -> bool:
-    """`older` are the threads that were there before the body."""
-    started = {*threading.enumerate()}.difference(older)
-    for work in [*started, *_open_jobs()]:
-        for name, it in list(vars(work).items()):
-            given = list(it.values()) if name in ("kwargs", "_kwargs") else [it]
-            if any(reaches(each, transaction) for each in given):
-                return True
-    return False
+# A pool has no list of its jobs, and one that is on its way to an idle worker is in no queue and in
+# no frame. So each is noted as it is made.
+_numbers = itertools.count()
+_jobs: "weakref.WeakValueDictionary[int, Any]" = weakref.WeakValueDictionary()
 
 
-def _open_jobs() -> Iterator[object]:
-    # A pool has no public list of its jobs. A job passes from a queue to a worker's frame, so
-    # they are searched in that order.
-    # Only the plain dict beneath can be copied while another pool starts a thread.
-    for queue in set(pools._threads_queues.data.copy().values()):  # type: ignore[attr-defined]
-        for held in gc.get_referents(queue):
-            yield from filter(_is_open_job, held[:] if isinstance(held, list) else [held])
-    for top in sys._current_frames().values():
-        # The body may itself be a pool's job, whose closure has come to name the transaction.
-        # Under gevent, `get_ident` does not say which thread this is.
-        frame: FrameType | None = None if top is sys._getframe() else top
-        while frame:
-            if frame.f_globals is vars(pools):
-                yield from filter(_is_open_job, list(frame.f_locals.values()))
-            frame = frame.f_back
+@cache
+def _note_jobs() -> None:
+    make = pools._WorkItem.__init__
+
+    def make_and_note(job: Any, *arguments: Any, **options: Any) -> None:
+        make(job, *arguments, **options)
+        _jobs[next(_numbers)] = job
+
+    pools._WorkItem.__init__ = make_and_note  # type: ignore[assignment, method-assign]
 
 
-def _is_open_job(it: Any) -> bool:
-    return isinstance(it, pools._WorkItem) and not it.future.done()
+class Threads:
+    """The threads and jobs that are started from now on."""
+
+    def __init__(self) -> None:
+        _note_jobs()
+        self._older, self._first_job = threading.enumerate(), next(_numbers)
+
+    def is_any_busy_with(self, transaction: object) -> bool:
+        jobs = filter(None, map(_jobs.get, range(self._first_job, next(_numbers))))
+        busy = {*threading.enumerate(), *(it for it in jobs if not it.future.done())}
+        started = busy.difference(self._older)
+        return any(reaches(it, transaction) for work in started for it in _given_to(work))
+
+
+def _given_to(work: object) -> list[object]:
+    fields = vars(work).copy()
+    # From Python 3.14 a job keeps all three in one field.
+    if isinstance(work, pools._WorkItem) and isinstance(task := fields.get("task"), tuple):
+        fields = dict(zip(("fn", "args", "kwargs"), task, strict=False))
+    named = fields.get("kwargs") or fields.get("_kwargs")
+    listed = fields.get("_args")
+    return [
+        *fields.values(),
+        *(named.values() if isinstance(named, dict) else ()),
+        *(listed if isinstance(listed, list) else ()),
+    ]
