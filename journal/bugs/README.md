@@ -470,3 +470,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [newer-python-commits-without-a-pool-job](newer-python-commits-without-a-pool-job.md): From Python 3.13, `transact` committed without a pool's job
 - [task-factory-hides-a-failure](task-factory-hides-a-failure.md): A program's own task factory hid a failed task from `transact`
 - [python-3-10-refuses-a-finished-body](python-3-10-refuses-a-finished-body.md): Under Python 3.10, `transact` refused a body that had cancelled its task
+- [added-store-makes-backups-unrestorable](added-store-makes-backups-unrestorable.md): An added store made a cluster's backups impossible to restore

@@ -21,7 +21,12 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_name = "HOST,...")]
     coordinator_hosts: Vec<Host>,
     /// A store; repeat for each. The types are kv, ledger and documents
-    #[arg(long = "store", required = true, value_name = "NAME:TYPE:SHARDS")]
+    #[arg(
+        long = "store",
+        required = true,
+        value_name = "NAME:TYPE:SHARDS",
+        allow_hyphen_values = true
+    )]
     stores: Vec<StoreLayout>,
     /// Coordinator nodes: at least as many as a group has replicas [default: that many, or one for each
     /// of --coordinator-hosts]

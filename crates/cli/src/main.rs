@@ -97,6 +97,8 @@ fn main() -> ExitCode {
     // Memory that goes back to the system has to be faulted in again, in the middle of a turn.
     // A node's needs come round with each checkpoint, so it keeps what it frees for a while.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 30_000);
+    // A restore has every replica's files open at once, and a survey a connection to every node.
+    ledgerline_server::raise_open_file_limit();
     run(Command::parse()).unwrap_or_else(|error| {
         note!("error: {error:#}");
         ExitCode::FAILURE

@@ -1,6 +1,6 @@
 //! Which host gets which replica. Pure, so that `init` and local clusters share it.
 
-use std::{net::Ipv6Addr, str::FromStr};
+use std::{collections::HashSet, net::Ipv6Addr, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
@@ -12,6 +12,8 @@ use ledgerline_model::{Membership, StoreKind, Topology};
 const DECISION_LEADER_LOAD: usize = 3;
 /// A store has no more slots than this for its shards to share. Nothing else needs nearly as many.
 const MOST_OF_A_KIND: usize = 1 << 14;
+/// The longest that DNS allows.
+const LABEL_BYTES: usize = 63;
 
 /// How many of everything a cluster has.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,9 +95,10 @@ impl Layout {
             names
         };
         add((0..self.coordinators).map(coordinator_name).collect());
-        let stores = self.stores.iter().map(|StoreLayout { name, kind, shards }| {
+        let stores = self.stores.iter().zip(self.stems());
+        let stores = stores.map(|(StoreLayout { name, kind, shards }, stem)| {
             let members =
-                |shard| ['a', 'b', 'c'].map(|seat| format!("{name}-{shard}{seat}")).into();
+                |shard| ['a', 'b', 'c'].map(|seat| format!("{stem}-{shard}{seat}")).into();
             let shards = (0..*shards).map(members).map(&mut add).collect();
             StoreEntry { name: name.clone(), kind: *kind, shards }
         });
@@ -119,6 +122,21 @@ impl Layout {
         let file = file.with_usual_registrars();
         Topology::new(file.clone())?;
         Ok(file)
+    }
+
+    /// What the names of each store's nodes begin with. They become DNS labels in certificates, and not every store's
+    /// name makes one. A restore must take whatever stores the old cluster had.
+    fn stems(&self) -> Vec<String> {
+        let names = HashSet::<_>::from_iter(self.stores.iter().map(|it| it.name.to_lowercase()));
+        let mut others = (0..).map(|it| format!("store{it}")).filter(|it| !names.contains(it));
+        let mut taken = HashSet::new();
+        let stem = |StoreLayout { name, shards, .. }: &StoreLayout| {
+            let will_do = !name.starts_with('-')
+                && format!("{name}-{}a", shards.saturating_sub(1)).len() <= LABEL_BYTES
+                && taken.insert(name.to_lowercase());
+            if will_do { name.clone() } else { others.next().expect("they never end") }
+        };
+        self.stores.iter().map(stem).collect()
     }
 
     /// Each node's host: the coordinators', and then those of each shard's three replicas.

@@ -218,3 +218,35 @@ fn every_default_spare_is_open_to_every_store() {
         assert_eq!(homes.best_first(shard, 0, Zones::NoWorse).len(), topology.spares().count() / 2);
     }
 }
+
+#[test]
+fn keys_can_be_made_whatever_the_stores_are_called() {
+    let (longest, outgrown) = ("l".repeat(60), "o".repeat(60));
+    let names =
+        ["seats", "Seats", "SEATS", "-gifts", "-", "_", "7", "Store0", "coordinator", &longest];
+    let stores =
+        names.iter().map(|name| format!("{name}:kv:2")).chain([format!("{outgrown}:kv:11")]);
+    let stores = stores.map(|it| it.parse().unwrap()).collect();
+    let file = Wishes { stores, ..wishes("abc", "") }.plan("id").unwrap().file;
+    let firsts = file.stores.iter().map(|it| it.shards[0][0].strip_suffix("-0a").unwrap());
+    let stems = "seats store1 store2 store3 store4 _ 7 Store0 coordinator";
+    assert_eq!(firsts.clone().join(" "), format!("{stems} {longest} store5"));
+
+    let dir = tempfile::tempdir().unwrap();
+    let keys = ledgerline_security::Keys(dir.path().join("keys"));
+    ledgerline_security::issue(&Topology::new(file).unwrap(), &keys, None).unwrap();
+}
+
+/// A local restore has as many coordinators as the old cluster, which may have been given any number.
+#[test]
+fn any_number_of_coordinators_has_a_usual_layout() {
+    for size in [3].into_iter().chain(5..=12) {
+        for count in size..=40 {
+            let stores = wishes("", "").stores;
+            let layout = ledgerline_local::Layout::usual(count, count, Some(size), stores);
+            let hosts = hosts(&(0..layout.nodes()).join(","));
+            let file = layout.cluster_file("id".into(), &hosts, &[], |_| String::new());
+            file.unwrap_or_else(|error| panic!("{count} in groups of {size}: {error}"));
+        }
+    }
+}

@@ -44,7 +44,7 @@ pub use generation_id::MappedId;
 pub use layout_file::LayoutFile;
 pub use ledgerline_node::HypervisorWatch;
 pub use ledgerline_storage::Fault;
-pub use os::{give_up_raw_access, write_back};
+pub use os::{give_up_raw_access, raise_open_file_limit, write_back};
 pub use site::{OtherLayout, Removed, Twin};
 
 use crate::network::listen::{listen, local_address};

@@ -149,6 +149,7 @@ impl Point {
         let Summary { cursors, dates, resolved, .. } = archive.summary(end - 1).await?;
         let Segment { summary, logs, .. } = archive.segment(last).await?;
         let mut layouts = Layouts::new(archive, archive.layout(summary.layout).await?);
+        layouts.advance_to(base.layout).await?;
         for logged in merged(logs).iter().filter(|it| it.above < through) {
             layouts.cover(&logged.facts(&summary)?).await?;
         }

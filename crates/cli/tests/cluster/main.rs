@@ -31,6 +31,7 @@ mod refounding;
 mod regrouping;
 mod rekey;
 mod removed_files;
+mod restorable;
 mod safe_defaults;
 mod sales;
 mod splitting;
