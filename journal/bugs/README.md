@@ -471,3 +471,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [task-factory-hides-a-failure](task-factory-hides-a-failure.md): A program's own task factory hid a failed task from `transact`
 - [python-3-10-refuses-a-finished-body](python-3-10-refuses-a-finished-body.md): Under Python 3.10, `transact` refused a body that had cancelled its task
 - [added-store-makes-backups-unrestorable](added-store-makes-backups-unrestorable.md): An added store made a cluster's backups impossible to restore
+- [status-calls-a-fatal-restart-safe](status-calls-a-fatal-restart-safe.md): `status` called a restart safe that stopped every sale
+- [distant-status-misses-added-stores](distant-status-misses-added-stores.md): On a slow link, `status` left out added stores

@@ -22,7 +22,7 @@ use ledgerline_local::{note, say};
 use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing};
 use ledgerline_model::{Group, Membership, NodeId, Term, Topology};
 
-use crate::cluster::{ClusterArg, survey};
+use crate::{cluster::ClusterArg, survey::survey};
 
 /// For the next group to elect its first leader, which takes a fraction of a second on an idle machine.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
@@ -79,11 +79,11 @@ pub fn run(args: Args) -> Result<()> {
         leave_mark();
         formed("")
     };
-    // This needs only one coordinator, so it spares the wait for nodes that are gone.
-    if args.cluster.load_current()?.version() > topology.version() {
-        return found_formed();
-    }
     crate::block_on(async {
+        // This needs only one coordinator, so it spares the wait for nodes that are gone.
+        if args.cluster.client()?.refreshed().await.topology().version() > topology.version() {
+            return found_formed();
+        }
         let client = args.cluster.client()?.with_timeout(Duration::from_secs(30));
         let (groups, statuses) = (topology.groups(), survey(&client).await);
         if statuses.iter().flatten().any(|it| it.layout > topology.version()) {

@@ -2,18 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::{fs, fs::File, io, io::Write, sync::Arc, sync::OnceLock, time::Duration};
+use std::{fs, fs::File, io, io::Write, sync::Arc, sync::OnceLock};
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_client::{Client, Credentials, Error};
+use ledgerline_client::{Client, Credentials};
+use ledgerline_local::note;
 use ledgerline_model::access::ROOT_APP;
 use ledgerline_model::layout::Pool;
-use ledgerline_model::{Membership, NodeId, Topology, cluster::ClusterFile, status::NodeStatus};
+use ledgerline_model::{Membership, NodeId, Topology, cluster::ClusterFile};
 use ledgerline_security::Keys;
 use ledgerline_text_file as text_file;
 
 /// Operators' commands must work while the coordinators are down.
-const LAYOUT_PATIENCE: Duration = Duration::from_secs(1);
+pub const BY_THE_FILE: &str = "No coordinator gave the layout, so this goes by the cluster file, which lacks \
+                               any later stores, hosts and moves";
 
 #[derive(clap::Args)]
 pub struct ClusterArg {
@@ -58,11 +60,14 @@ impl ClusterArg {
         self.current.get().cloned().map_or_else(|| load(&self.cluster), Ok)
     }
 
-    /// The same, with the nodes and stores that have been added, if any coordinator answers in time.
+    /// The same, with the nodes and stores that have been added. It says so if no coordinator answers in time.
     /// Later clients have those too. Call it outside the runtime.
     pub fn load_current(&self) -> Result<Arc<Topology>> {
-        let fetch = async { Ok(self.client()?.with_timeout(LAYOUT_PATIENCE).refreshed().await) };
-        let client = crate::block_on(fetch)?;
+        let client = crate::block_on(async {
+            let client = self.client()?;
+            let current = client.try_refreshed().await;
+            Ok(current.inspect_err(|why| note!("{BY_THE_FILE}: {why}.")).unwrap_or(client))
+        })?;
         Ok(self.current.get_or_init(|| client.topology().clone()).clone())
     }
 
@@ -185,26 +190,4 @@ pub fn replace(path: &Path, text: &str) -> Result<()> {
 
 pub fn node_named(topology: &Topology, name: &str) -> Result<NodeId> {
     topology.node_named(name).with_context(|| format!("the cluster file has no node `{name}`"))
-}
-
-/// Each node's own status, once it is known to be that node's.
-pub async fn survey(client: &Client) -> Vec<Result<NodeStatus>> {
-    let topology = client.topology();
-    let check = |(node, status): (NodeId, Result<NodeStatus, _>)| {
-        let status = status?.checked(node, topology);
-        status.context("another node listens there; is this the right cluster file?")
-    };
-    topology.nodes().zip(client.survey().await).map(check).collect()
-}
-
-/// The nodes of a [`survey`] that are up, and do not take the caller's token.
-pub fn refusing(topology: &Topology, answers: &[Result<NodeStatus>]) -> Vec<NodeId> {
-    let refuses = |(_, answer): &(NodeId, &Result<_>)| {
-        answer
-            .as_ref()
-            .err()
-            .and_then(|it| it.downcast_ref())
-            .is_some_and(Error::is_about_the_token)
-    };
-    topology.nodes().zip(answers).filter(refuses).map(|it| it.0).collect()
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_local::say;
 use ledgerline_model::{Topology, layout::NewHomes, overview::ClusterStatus};
 
-use crate::{cluster::ClusterArg, status::Survey};
+use crate::{cluster::ClusterArg, survey::Survey};
 
 const POLL: Duration = Duration::from_millis(100);
 /// The nodes of a lost zone never answer.
@@ -49,7 +49,7 @@ pub fn run(Args { zones, cluster, timeout_s, .. }: Args) -> Result<()> {
                     "they have been changed again".into()
                 }
                 Err(error) => format!("{error:#}"),
-                Ok(Survey { status, .. }) => match &not_at_home(topology, &status)[..] {
+                Ok(survey) => match &not_at_home(survey.topology(), &survey.status())[..] {
                     [] => break,
                     groups => format!("these groups are not led there: {}", groups.join(", ")),
                 },

@@ -2,14 +2,14 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_client::Client;
 use ledgerline_local::{note, say};
 use ledgerline_model::overview::ClusterStatus;
 
 use crate::cluster::ClusterArg;
-use crate::status::Survey;
 use crate::status::losses::{all, report};
+use crate::survey::Survey;
 
 /// List the losses that groups have gone on from, or clear those that you have dealt with
 ///
@@ -25,18 +25,23 @@ pub struct Args {
 }
 
 pub fn run(Args { cluster, clear: ids }: Args) -> Result<()> {
-    cluster.load_current()?;
     crate::block_on(async {
-        let client = cluster.client()?;
-        let Survey { status, .. } = Survey::take(&client).await?;
+        let survey = Survey::take(&cluster.client()?).await?;
+        survey.note_doubts();
+        let status = survey.status();
         for node in status.nodes.iter().filter(|node| node.status.is_none()) {
             note!("{} gave no report.", node.name);
         }
         if ids.is_empty() {
             let text = report(&status).unwrap_or("No node reports a loss.".into());
-            return Ok(writeln!(io::stdout(), "{text}")?);
+            writeln!(io::stdout(), "{text}")?;
+            ensure!(
+                survey.ahead().next().is_none(),
+                "groups that it does not know of may have losses"
+            );
+            return Ok(());
         }
-        clear(&client, &status, &ids).await
+        clear(&survey.client, &status, &ids).await
     })
 }
 

@@ -27,6 +27,7 @@ mod send;
 mod shard;
 mod status;
 mod store;
+mod survey;
 mod table;
 mod timers;
 mod token;

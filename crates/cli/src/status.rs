@@ -10,19 +10,21 @@ mod restart;
 
 use std::{io::Write, process::ExitCode, time::Duration};
 
-use anyhow::{Result, bail};
-use ledgerline_client::Client;
+use anyhow::Result;
 use ledgerline_local::note;
-use ledgerline_model::overview::{ClusterStatus, GroupStatus, SOME_GROUP_WAITS, SOME_LOSS_STANDS};
+use ledgerline_model::overview::{
+    ClusterStatus, GroupStatus, Health, SOME_GROUP_WAITS, SOME_LOSS_STANDS,
+};
 use ledgerline_model::status::{LOCKS_CLEAR_WITHIN, ReplicaStatus, Standing};
 use ledgerline_model::{Group, NodeId, Topology};
 
-use crate::cluster::{ClusterArg, refusing, survey, unnoted_removals};
+use crate::cluster::{ClusterArg, unnoted_removals};
+use crate::survey::Survey;
 use crate::table::table;
 use crate::vouch::rebooted::Members;
 
 /// Show nodes, leaders, lag and in-doubt transactions. Works while nodes are down. Exits with 3 if
-/// some group has no leader, or no majority of it answers. Otherwise exits with 4 if some group has
+/// some group has no leader, if no majority of it answers and keeps up, or if the layout cannot be fetched. Otherwise exits with 4 if some group has
 /// a loss that has not been cleared
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,17 +43,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let topology = args.cluster.load_current()?;
-    let leaving = restart::nodes_named(&topology, &args.before_restart)?;
     let timeout = Duration::from_millis(args.timeout_ms);
-    let Survey { status, refusing } = crate::block_on(async {
-        Survey::take(&args.cluster.client()?.with_timeout(timeout)).await
+    let survey = crate::block_on(async {
+        let mut survey = Survey::take(&args.cluster.client()?.with_timeout(timeout)).await?;
+        if !args.before_restart.is_empty() {
+            restart::watch_for_laggards(&mut survey).await;
+        }
+        Ok(survey)
     })?;
-    let view = View { topology: &topology, status: &status, refusing: &refusing };
+    survey.note_doubts();
+    let (topology, status) = (survey.topology(), survey.status());
+    let leaving = restart::nodes_named(topology, &args.before_restart)?;
+    let view = View::new(topology, &status, &survey.refusing);
+    let lacks_layout = survey.coordinator_ahead().is_some();
     let text = if args.json { view.json()? } else { view.table() };
     writeln!(std::io::stdout(), "{text}")?;
     // The file may have been a pipe, which cannot be read again.
-    let unnoted = unnoted_removals(&topology, args.cluster.path()).unwrap_or_default();
+    let unnoted = unnoted_removals(topology, args.cluster.path()).unwrap_or_default();
     if let Some(first) = unnoted.first() {
         note!(
             "The cluster file does not say that these nodes have been removed, so a Helm chart would still run them: \
@@ -60,7 +68,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         );
     }
     if !leaving.is_empty() {
-        let (verdict, code) = match &restart::obstacles(&view, &leaving)[..] {
+        let unknown = lacks_layout.then(|| "the layout could not be fetched".into());
+        let obstacles = view.health.obstacles_to_restarting(&leaving).chain(unknown);
+        let (verdict, code) = match &Vec::from_iter(obstacles)[..] {
             [] => ("Safe to restart".into(), 0),
             obstacles => {
                 (format!("NOT safe to restart: {}", obstacles.join("; ")), restart::NOT_SAFE)
@@ -69,7 +79,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         writeln!(std::io::stdout(), "{verdict}.")?;
         return Ok(code.into());
     }
-    Ok(if !view.every_group_serves() {
+    Ok(if lacks_layout || !topology.groups().iter().all(|it| view.health.serves(it)) {
         SOME_GROUP_WAITS.into()
     } else if status.groups.iter().any(|group| !group.losses.is_empty()) {
         SOME_LOSS_STANDS.into()
@@ -78,40 +88,17 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-/// What the nodes say of themselves.
-pub struct Survey {
-    pub status: ClusterStatus,
-    /// Those that are up, and do not take the caller's token.
-    refusing: Vec<NodeId>,
-}
-
-impl Survey {
-    /// Fails if no node gives a report.
-    pub async fn take(client: &Client) -> Result<Self> {
-        let (topology, mut answers) = (client.topology(), survey(client).await);
-        if answers.iter().all(Result::is_err) {
-            let (first, why) = (&topology.file().nodes[0], answers.remove(0).unwrap_err());
-            bail!("no node answered. {} at {}: {why:#}", first.name, first.api);
-        }
-        let refusing = refusing(topology, &answers);
-        let status = ClusterStatus::new(topology, answers.into_iter().map(Result::ok).collect());
-        Ok(Self { status, refusing })
-    }
-}
-
 struct View<'a> {
     topology: &'a Topology,
     status: &'a ClusterStatus,
+    health: Health<'a>,
     refusing: &'a [NodeId],
 }
 
-impl View<'_> {
-    /// A leader that has just lost its majority may not know it yet.
-    fn every_group_serves(&self) -> bool {
-        self.groups().all(|(group, status)| {
-            let silent = group.members.into_iter().filter(|&it| self.replica(group, it).is_none());
-            status.leader.is_some() && group.members.quorums().goes_on_without(silent.count())
-        })
+impl<'a> View<'a> {
+    fn new(topology: &'a Topology, status: &'a ClusterStatus, refusing: &'a [NodeId]) -> Self {
+        let health = Health::new(topology, status.nodes.iter().flat_map(|it| &it.status));
+        Self { topology, status, health, refusing }
     }
 
     fn json(&self) -> Result<String> {
@@ -182,6 +169,9 @@ impl View<'_> {
         let replica = self.replica(group, node);
         let what = match replica.map(|replica| &replica.standing) {
             _ if replica.is_some_and(|replica| replica.halt().is_some()) => "has HALTED".into(),
+            Some(Standing::Sound) if self.health.is_out_of_step(group, node) => {
+                "does not keep up".into()
+            }
             Some(Standing::Sound) => return None,
             None if self.refusing.contains(&node) => "refuses this token".into(),
             None => "does not answer".into(),
@@ -217,8 +207,7 @@ impl View<'_> {
     }
 
     fn replica(&self, group: &Group, node: NodeId) -> Option<&ReplicaStatus> {
-        let replicas = &self.status.of_node(self.name(node))?.replicas;
-        replicas.iter().find(|replica| replica.group == group.id)
+        self.health.replica(group, node)
     }
 
     fn name(&self, node: NodeId) -> &str {

@@ -76,22 +76,35 @@ impl Client {
     /// A client whose [`topology`](Self::topology) has the latest layout of any coordinator that answers.
     /// If none has a later one than this client, it is a clone.
     pub async fn refreshed(&self) -> Self {
+        self.try_refreshed().await.unwrap_or_else(|_| self.clone())
+    }
+
+    /// The same, but it fails if no coordinator gives a layout in time.
+    pub async fn try_refreshed(&self) -> Result<Self, Error> {
         let ask = |node| self.http::<Layout>(node, Method::GET, "/v1/layout", String::new());
         let mut answers = FuturesUnordered::from_iter(self.coordinators().map(ask));
-        let (mut latest, mut deadline) = (self.topology().clone(), Instant::now() + self.timeout);
+        let (mut layouts, mut deadline) = (Vec::new(), Instant::now() + self.timeout);
+        let mut failure = Error::unavailable("no answer came before the timeout");
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-            let Ok(layout) = answer else { continue };
-            deadline = deadline.min(Instant::now() + STRAGGLERS);
-            if layout.version > latest.version()
-                && let Ok(later) = latest.with_layout(layout)
-            {
-                latest = Arc::new(later);
+            match answer {
+                Ok(layout) => {
+                    deadline = deadline.min(Instant::now() + STRAGGLERS);
+                    layouts.push(layout);
+                }
+                Err(error) => failure = error,
             }
         }
-        if Arc::ptr_eq(&latest, self.topology()) {
-            return self.clone();
+        self.with_layout(layouts.into_iter().max_by_key(|it| it.version).ok_or(failure)?)
+    }
+
+    /// A client with this layout, which must be a coordinator's. It is a clone unless that is later than its own.
+    pub fn with_layout(&self, layout: Layout) -> Result<Self, Error> {
+        if layout.version <= self.topology().version() {
+            return Ok(self.clone());
         }
-        Self { shared: Self::new_as(latest, self.shared.credentials.clone()).shared, ..*self }
+        let later = self.topology().with_layout(layout).map_err(Error::unavailable)?.into();
+        let shared = Self::new_as(later, self.shared.credentials.clone()).shared;
+        Ok(Self { shared, ..*self })
     }
 
     /// Returns once the layout has the store. It takes requests a moment later, when it is no longer

@@ -36,17 +36,21 @@ pub struct NodeStatus {
     #[serde(default)]
     pub newest_version: ClusterVersion,
     /// A replica here lacks some of the change feed, and another member may have it.
-    /// Between nodes it ends the message, and is absent before cluster version 14, so it must stay last.
-    #[serde(
-        default,
-        skip_serializing_if = "std::ops::Not::not",
-        deserialize_with = "false_if_absent"
-    )]
+    /// Between nodes this and the next end the message. Earlier builds leave them out, and skip what they do not know.
+    #[serde(default, deserialize_with = "default_if_absent")]
     pub is_backfilling: bool,
+    /// In the groups that it leads: the members that have been silent for two seconds, or whose disks lack an entry
+    /// of that age. `None` from a build that does not say.
+    #[serde(default, deserialize_with = "default_if_absent")]
+    pub laggards: Option<Vec<(GroupId, NodeId)>>,
 }
 
-fn false_if_absent<'de, D: serde::Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(from).unwrap_or(false))
+fn default_if_absent<'de, D, T>(from: D) -> Result<T, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// Where a node reads the id that its hypervisor changes when it resumes a snapshot.

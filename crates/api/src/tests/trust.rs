@@ -131,6 +131,7 @@ async fn no_answer_from_a_store_node_stops_a_coordinator() {
                         generation_id_source: None,
                         timers_failed: 0,
                         is_backfilling: false,
+                        laggards: None,
                         newest_version: Default::default(),
                     }
                     .into(),

@@ -12,7 +12,9 @@ use crate::vouch::{flags_for, rebooted::table_reach, waits};
 impl View<'_> {
     pub(super) fn why_waiting(&self, group: &Group, status: &GroupStatus) -> Option<String> {
         if status.leader.is_some() {
-            return None;
+            let is_stuck = !self.health.serves(group) && !self.is_hidden(group);
+            let why = "too few of its replicas answer and keep up. Start them, or see to their disks and links.";
+            return is_stuck.then(|| why.into());
         }
         let halt = |node| Some((node, self.replica(group, node)?.halt()?));
         if let Some((node, halt)) = group.members.into_iter().find_map(halt) {
@@ -333,12 +335,12 @@ mod tests {
                 generation_id_source: None,
                 timers_failed: 0,
                 is_backfilling: false,
+                laggards: None,
                 newest_version: Default::default(),
                 layout: topology.version(),
             });
         }
-        View { topology: &topology, status: &ClusterStatus::new(&topology, nodes), refusing: &[] }
-            .why_no_election(group)
+        View::new(&topology, &ClusterStatus::new(&topology, nodes), &[]).why_no_election(group)
     }
 
     #[test]

@@ -26,6 +26,7 @@ mod http;
 mod large;
 mod links;
 mod mishaps;
+mod old_files;
 mod on_sale;
 mod refounding;
 mod regrouping;

@@ -36,7 +36,7 @@ impl<'a> Health<'a> {
         Self { topology, statuses: answers.map(|it| (it.node, Some(it))).collect() }
     }
 
-    /// Why those nodes must not be stopped now. A sound majority of the others keeps a group serving, and
+    /// Why those nodes must not be stopped now. A sound majority of the others that is in step keeps a group serving, and
     /// is also what a replica needs in order to rejoin after a reboot. Groups that are elsewhere count too,
     /// since a shard that changes leader needs every group of coordinators.
     pub fn obstacles_to_restarting(&self, nodes: &[NodeId]) -> impl Iterator<Item = String> {
@@ -46,17 +46,44 @@ impl<'a> Health<'a> {
         });
         needed.filter_map(move |group| {
             let others = group.members.into_iter().filter(|member| !nodes.contains(member));
+            let others = others.filter(|&node| !self.is_out_of_step(group, node));
             let fit = others.filter(|&node| self.replica(group, node).is_some_and(is_fit)).count();
-            let serves = |node| self.replica(group, node).is_some_and(|it| it.serving);
             let (name, majority) = (&group.name, group.members.quorums().majority());
             if fit < majority {
                 Some(format!(
                     "{name} would be left with {fit} of the {majority} sound replicas that it needs"
                 ))
             } else {
-                (!group.members.into_iter().any(serves)).then(|| format!("{name} has no leader"))
+                self.leader(group).is_none().then(|| format!("{name} has no leader"))
             }
         })
+    }
+
+    /// A leader that has lost its majority may not know it yet, and one whose majority has a hung disk goes on leading.
+    pub fn serves(&self, group: &Group) -> bool {
+        let is_away =
+            |&node: &NodeId| self.replica(group, node).is_none() || self.lags(group, node);
+        let away = group.members.into_iter().filter(is_away).count();
+        self.leader(group).is_some() && group.members.quorums().goes_on_without(away)
+    }
+
+    /// Whether the group has a leader, which this replica does not follow or keep up with. It may well call itself sound.
+    pub fn is_out_of_step(&self, group: &Group, node: NodeId) -> bool {
+        self.leader(group).zip(self.replica(group, node)).is_some_and(|((_, leaders), own)| {
+            (own.term, own.leader) != (leaders.term, leaders.leader) || self.lags(group, node)
+        })
+    }
+
+    fn lags(&self, group: &Group, node: NodeId) -> bool {
+        let laggards = self.leader(group).and_then(|(status, _)| status.laggards.as_ref());
+        laggards.is_some_and(|it| it.contains(&(group.id, node)))
+    }
+
+    /// The member that serves, with its node's status. A deposed leader may not know it yet, so the latest term has the say.
+    pub fn leader(&self, group: &Group) -> Option<(&'a NodeStatus, &'a ReplicaStatus)> {
+        let members = group.members.into_iter();
+        let replicas = members.filter_map(|it| self.statuses[it].zip(self.replica(group, it)));
+        replicas.filter(|(_, it)| it.serving).max_by_key(|(_, it)| it.term)
     }
 
     pub fn can_restart(&self, nodes: &[NodeId]) -> bool {
@@ -95,7 +122,7 @@ impl<'a> Health<'a> {
         names
     }
 
-    pub(super) fn replica(&self, group: &Group, node: NodeId) -> Option<&'a ReplicaStatus> {
+    pub fn replica(&self, group: &Group, node: NodeId) -> Option<&'a ReplicaStatus> {
         self.statuses[node]?.replicas.iter().find(|replica| replica.group == group.id)
     }
 

@@ -13,7 +13,7 @@ pub use self::health::{Health, Move};
 pub use self::succession::SuccessionStatus;
 use crate::layout::Pool;
 use crate::loss::Loss;
-use crate::status::{LockHolder, NodeStatus, ReplicaStatus, Work};
+use crate::status::{LockHolder, NodeStatus, Work};
 use crate::{ByNode, Group, GroupId, GroupKind, NodeId, Term, Timestamp, Topology};
 
 /// The exit code of `ledgerline status` when it has a report to give, but some group cannot serve.
@@ -137,7 +137,7 @@ impl ClusterStatus {
         let can_restart =
             ByNode::from_iter(topology.nodes().map(|it| (it, health.can_restart(&[it]))));
         let groups: Vec<_> =
-            topology.groups().iter().map(|g| GroupStatus::new(topology, g, &statuses)).collect();
+            topology.groups().iter().map(|g| GroupStatus::new(topology, g, &health)).collect();
         let nodes = topology.layout().nodes.iter().filter(|node| node.pool != Pool::Removed);
         let nodes = nodes.map(|node| NodeReport {
             id: node.id,
@@ -204,20 +204,15 @@ impl LayoutStatus {
 }
 
 impl GroupStatus {
-    fn new(topology: &Topology, group: &Group, statuses: &ByNode<Option<NodeStatus>>) -> Self {
-        let replica_on = |node: NodeId| -> Option<(NodeId, &ReplicaStatus)> {
-            let replicas = &statuses[node].as_ref()?.replicas;
-            Some((node, replicas.iter().find(|replica| replica.group == group.id)?))
-        };
-        let replicas = || group.members.into_iter().filter_map(replica_on);
-        let applied = || replicas().map(|(_, replica)| replica.applied_index);
-        // A deposed leader may not know it yet, so the latest term has the say.
-        let leader = replicas().filter(|(_, r)| r.serving).max_by_key(|(_, r)| r.term);
+    fn new(topology: &Topology, group: &Group, health: &Health) -> Self {
+        let replicas = || group.members.into_iter().filter_map(|it| health.replica(group, it));
+        let applied = || replicas().map(|replica| replica.applied_index);
+        let leader = health.leader(group);
         let shard = leader.and_then(|(_, replica)| match &replica.work {
             Work::Shard(stats) => Some(stats),
             _ => None,
         });
-        let mut losses = Vec::from_iter(replicas().flat_map(|(_, it)| it.storage.losses.clone()));
+        let mut losses = Vec::from_iter(replicas().flat_map(|it| it.storage.losses.clone()));
         losses.sort_by_key(|loss| (loss.unix_ms, loss.id));
         losses.dedup();
         let report = |loss: Loss| LossReport { loss, detail: loss.cause.describe(topology) };
@@ -231,9 +226,9 @@ impl GroupStatus {
             id: group.id,
             name: group.name.clone(),
             kind: kind.into(),
-            leader: leader.map(|(node, _)| name_of(node)),
+            leader: leader.map(|(status, _)| name_of(status.node)),
             members: group.members.map(name_of),
-            term: replicas().map(|(_, replica)| replica.term).max().unwrap_or_default(),
+            term: replicas().map(|replica| replica.term).max().unwrap_or_default(),
             lag: applied().max().unwrap_or(0) - applied().min().unwrap_or(0),
             in_doubt: shard.map_or(0, |stats| stats.in_doubt),
             oldest_lock_ms: shard.map_or(0, |stats| stats.oldest_lock_ms),

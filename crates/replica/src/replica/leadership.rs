@@ -25,6 +25,8 @@ pub const STALL: Duration = Duration::from_millis(500);
 const HUNG: Duration = Duration::from_secs(3);
 /// Half a second. A follower lags if it lacks what was replicated between one and two of these ago.
 const LAG_TICKS: u64 = 20;
+/// Operators are told of a member that is behind by so many of those.
+const REPORTED_LAGS: usize = 4;
 
 pub struct Leadership {
     pub candidacy: Candidacy,
@@ -44,6 +46,8 @@ pub struct Leadership {
     unwanted_term: Option<u64>,
     /// How far the log was replicated at the last two multiples of [`LAG_TICKS`], the earlier first.
     replicated_lately: [Option<u64>; 2],
+    /// Where the log ended at the last few, likewise.
+    logged_lately: [u64; REPORTED_LAGS + 1],
     /// The latest round that the owner waits for, that was sent, and that a majority confirmed.
     wanted: Round,
     sent: Round,
@@ -65,6 +69,7 @@ impl Leadership {
             is_leaving: false,
             unwanted_term: None,
             replicated_lately: [None; 2],
+            logged_lately: Default::default(),
             wanted,
             sent,
             confirmed,
@@ -183,6 +188,19 @@ impl Replica {
         self.is_leader() && self.raft.matched(peer) < due.min(self.raft.log().committed())
     }
 
+    /// As in [`NodeStatus`](ledgerline_model::status::NodeStatus::laggards). It goes by what was logged, and not by what
+    /// was replicated, so that it also tells when a majority is stuck. The leader's own disk may be among them.
+    pub fn laggards(&self) -> impl Iterator<Item = NodeId> {
+        let due = self.leadership.logged_lately[0].max(1).min(self.last_index());
+        let is_silent = |it: Member| {
+            it != self.me
+                && u64::from(self.links[it.0].silent_ticks) > REPORTED_LAGS as u64 * LAG_TICKS
+        };
+        let members = self.peers().chain([self.me]).filter(|_| self.is_leader());
+        let late = members.filter(move |&it| is_silent(it) || self.raft.matched(it) < due);
+        late.map(|it| self.group.members[it.0])
+    }
+
     /// Has one of the [`heirs`](Self::heirs) stand for election.
     pub fn transfer_leadership(&mut self, heir: NodeId) {
         let heir = self.member_of(heir).expect("an heir is a member");
@@ -285,6 +303,8 @@ impl Replica {
         if self.time.ticks().is_multiple_of(LAG_TICKS) {
             let replicated = self.is_leader().then(|| self.raft.log().committed());
             self.leadership.replicated_lately = [self.leadership.replicated_lately[1], replicated];
+            self.leadership.logged_lately.rotate_left(1);
+            self.leadership.logged_lately[REPORTED_LAGS] = self.last_index();
         }
         if self.is_leader() {
             self.tick_as_leader(is_late);
