@@ -473,3 +473,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [added-store-makes-backups-unrestorable](added-store-makes-backups-unrestorable.md): An added store made a cluster's backups impossible to restore
 - [status-calls-a-fatal-restart-safe](status-calls-a-fatal-restart-safe.md): `status` called a restart safe that stopped every sale
 - [distant-status-misses-added-stores](distant-status-misses-added-stores.md): On a slow link, `status` left out added stores
+- [moved-host-keeps-its-old-address](moved-host-keeps-its-old-address.md): A machine that had moved was emptied under its old address

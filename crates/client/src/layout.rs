@@ -9,8 +9,8 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use http::Method;
 use ledgerline_model::Topology;
+use ledgerline_model::layout::{ClusterVersion, MoreGroups, OldDisks, Unconfirmed};
 use ledgerline_model::layout::{Layout, NewHomes, NewHost, NewStore, OldHost, OldShards, Versions};
-use ledgerline_model::layout::{MoreGroups, OldDisks, Unconfirmed};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
 use serde::{Serialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -22,6 +22,9 @@ use crate::{Client, Error, routes::Routes};
 const STRAGGLERS: Duration = Duration::from_millis(100);
 
 const ORDER_AGAIN_AFTER: Duration = Duration::from_millis(200);
+/// A later order can take these back, so each try says when it began, in case the network holds it up.
+const REVERSIBLE: [&str; 3] =
+    ["/v1/layout/removals", "/v1/layout/successions", "/v1/layout/old-disks"];
 
 /// A fetch of the layout may take this long, and the next begins no sooner.
 const FETCH: Duration = Duration::from_secs(1);
@@ -163,9 +166,15 @@ impl Client {
     /// A try that ends without an outcome is followed by another, but no two are ever under way.
     async fn order<T: DeserializeOwned>(&self, path: &str, body: String) -> Result<T, Error> {
         let deadline = Instant::now() + self.timeout;
+        let is_dated = REVERSIBLE.contains(&path)
+            && self.topology().layout().versions.active >= ClusterVersion::DATED_ORDERS;
         let try_once = || async {
             let node = self.coordinator_for_a_change().await?;
-            let only_try = vec![self.http(node, Method::POST, path, body.clone())];
+            let path = match is_dated {
+                true => format!("{path}?began={}", self.read(Vec::new()).await?.snapshot),
+                false => path.into(),
+            };
+            let only_try = vec![self.http(node, Method::POST, &path, body.clone())];
             dial::first_answer(only_try, self.timeout).await
         };
         let mut result = try_once().await;

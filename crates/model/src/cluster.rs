@@ -127,7 +127,7 @@ pub struct NodeEntry {
 impl NodeEntry {
     /// The host at which other nodes reach it.
     pub fn host(&self) -> &str {
-        self.peer.rsplit_once(':').map_or(&self.peer, |(host, _)| host)
+        host_in(&self.peer)
     }
 
     pub fn is_on_loopback(&self) -> bool {
@@ -234,7 +234,11 @@ pub(crate) fn check_addresses<'a>(
     Ok(())
 }
 
-fn is_host_and_port(address: &str) -> bool {
+pub(crate) fn host_in(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
+pub(crate) fn is_host_and_port(address: &str) -> bool {
     let Some((host, port)) = address.rsplit_once(':') else { return false };
     let is_name = host.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it));
     let is_host = (is_name && !host.is_empty()) || address.parse::<SocketAddr>().is_ok();

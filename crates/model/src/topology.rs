@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::cluster::{ClusterFile, Members, NodeEntry};
+use crate::cluster::{ClusterFile, Members, NodeEntry, host_in, is_host_and_port};
 use crate::layout::{Layout, Lineage, NodeRecord, Pool, Ranks, SLOTS};
 use crate::{ByGroup, ByNode, Group, GroupId, Invalid, Limits, NodeId, StoreKind, Timestamp};
 
@@ -39,7 +39,7 @@ struct NodeState {
     is_leaving: bool,
 }
 
-/// What all of a cluster's topologies have in common.
+/// What a topology passes on to the next, whatever the layout.
 #[derive(Clone, Debug)]
 struct Origin {
     file: Arc<ClusterFile>,
@@ -50,6 +50,8 @@ struct Origin {
     /// The file's nodes that are in no group and are no spares. No server starts one.
     unused: Vec<NodeId>,
     is_one_machine: bool,
+    /// Where nodes have [said](Topology::with_address) that they are. The file may be older than that.
+    machines: BTreeMap<NodeId, String>,
     limits: Limits,
 }
 
@@ -99,9 +101,10 @@ impl Topology {
         let unused = listed.filter(|&node| !states[node].holds_a_member).collect();
         let catalog = file.nodes.iter().filter(|node| file.catalog.contains(&node.name));
         let is_one_machine = BTreeSet::from_iter(catalog.map(NodeEntry::host)).len() == 1;
-        let (file, limits) = (file.into(), Limits::DEFAULT);
+        let (file, limits, machines) = (file.into(), Limits::DEFAULT, BTreeMap::new());
         let name = format!("{fingerprint:016x}");
-        let origin = Origin { file, fingerprint, name, groups, unused, is_one_machine, limits };
+        let origin =
+            Origin { file, fingerprint, name, groups, unused, is_one_machine, machines, limits };
         Self::of(origin, layout).and_then(|it| it.file().check_registrars().map(|()| it))
     }
 
@@ -116,6 +119,16 @@ impl Topology {
             }
         }
         Self::of(self.origin.clone(), layout)
+    }
+
+    /// With a node's own word for its peer address. `None` unless that is on another [machine](Self::machine_of).
+    pub fn with_address(&self, id: NodeId, peer: &str) -> Option<Self> {
+        let host = host_in(peer);
+        (self.has_node(id) && is_host_and_port(peer) && host != self.machine_of(id)).then(|| {
+            let mut moved = self.clone();
+            moved.origin.machines.insert(id, host.into());
+            moved
+        })
     }
 
     fn of(origin: Origin, layout: Layout) -> Result<Self, Invalid> {
@@ -265,7 +278,12 @@ impl Topology {
 
     /// No two replicas of a group share one. In a cluster that was made on one machine, each node counts as a host.
     pub fn host_of(&self, id: NodeId) -> &str {
-        if self.origin.is_one_machine { &self.node(id).name } else { self.node(id).host() }
+        if self.origin.is_one_machine { &self.node(id).name } else { self.machine_of(id) }
+    }
+
+    /// The host at which the node last said that it listens, or else its entry's. A store node's word may be false.
+    pub fn machine_of(&self, id: NodeId) -> &str {
+        self.origin.machines.get(&id).map_or_else(|| self.node(id).host(), String::as_str)
     }
 
     /// The one that a store node holds a member of.

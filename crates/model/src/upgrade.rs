@@ -92,6 +92,12 @@ impl ClusterVersion {
     pub const PAST_BALANCES_AND_TIMER_SCANS: Self = Self(18);
     /// Shards say what is in a branch's way, leaders say where an abort happened, and coordinators show their notes.
     pub const EXPLANATIONS: Self = Self(18);
+    /// A removal may list its nodes. It is enough that the coordinators have such a build.
+    pub const NAMED_REMOVALS: Self = Self(19);
+    /// The caller of an order that can be taken back says when it began.
+    pub const DATED_ORDERS: Self = Self(19);
+    /// The layout may keep the cluster file's [note](crate::layout::Layout::shared_hosts) that hosts are shared.
+    pub const LOGGED_SHARED_HOSTS: Self = Self(19);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(19);

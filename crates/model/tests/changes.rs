@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use ledgerline_model::cluster::{ClusterFile, NodeEntry, StoreEntry};
 use ledgerline_model::layout::{
-    Change, ClusterVersion, GrowthStage, Homes, Layout, MoreGroups, NewHost, NewStore, OldShards,
-    Pool, SLOTS, Stage, Versions, Zones,
+    Change, ClusterVersion, GrowthStage, Homes, Layout, MoreGroups, NewHost, NewStore, OldHost,
+    OldShards, Pool, SLOTS, Stage, Versions, Zones,
 };
 use ledgerline_model::{GroupId, Invalid, NodeId, StoreKind, Timestamp, Topology, TxnId};
 
@@ -239,6 +239,69 @@ fn stores_that_an_operator_has_parted_since_keep_their_hosts() {
     let shared_hosts = Some(two_stores("a b c d e f f h i d e f h i").placement());
     let parted = ClusterFile { shared_hosts, ..two_stores("a b c d e f g h i d e f h i") };
     assert!(!payments_could_heal_by(parted, |_| {}));
+}
+
+#[test]
+fn stores_that_share_their_spares_still_do_at_other_addresses_until_they_are_rearranged() {
+    let mut file = two_stores("a b c d e f g h i d e f h i");
+    (file.shared_hosts, file.first_version) = (Some(file.placement()), ClusterVersion::NEWEST);
+    let first = Topology::new(file.clone()).unwrap();
+    let logged = first.with_shared_hosts_logged().unwrap();
+    assert_eq!(first.with_layout(logged.clone()).unwrap().with_shared_hosts_logged(), None);
+    let could_heal = |homes, shared_hosts| {
+        let edited = ClusterFile { shared_hosts, ..two_stores(homes) };
+        payments_could_heal_by(edited, |layout| layout.clone_from(&logged))
+    };
+    assert!(could_heal("a b c z e f g h i z e f h i", file.shared_hosts.clone()));
+    assert!(!could_heal("a b c z e f g h i z e f h i", None));
+    assert!(!could_heal("a b c e e f g h i e e f h i", file.shared_hosts));
+}
+
+/// Its shard is on `d`, `e` and `f`, and its spare on `z`. Node 4, of `e`, says that it is on that host instead.
+fn with_a_moved_node(host: &str) -> Topology {
+    let listed = cluster("a b c d e f z");
+    let store = NewStore { name: "seats".into(), kind: StoreKind::Kv, shards: 1 };
+    let listed = change(&listed, Change::AddStore(store, (3..6).map(NodeId).collect()), 0).unwrap();
+    let moved = listed.with_address(NodeId(4), &format!("{host}:9")).unwrap();
+    moved.with_layout(listed.layout().clone()).unwrap()
+}
+
+#[test]
+fn no_replica_goes_to_the_machine_to_which_another_has_moved() {
+    for (host, spares) in [("y", vec![NodeId(6)]), ("z", Vec::new())] {
+        let topology = with_a_moved_node(host);
+        let homes = Homes::new(&topology, |_| true);
+        assert_eq!(homes.best_first(&topology.shards()[0], 0, Zones::Any), spares);
+    }
+}
+
+#[test]
+fn a_moved_nodes_word_claims_a_host_for_its_store_and_opens_none() {
+    let could_heal = |homes, node, host: &str| {
+        let topology = Topology::new(two_stores(homes)).unwrap();
+        let topology = topology.with_address(NodeId(node), &format!("{host}:9")).unwrap();
+        let homes = Homes::new(&topology, |_| true);
+        !homes.best_first(&topology.shards()[1], 0, Zones::Any).is_empty()
+    };
+    assert!(could_heal("a b c d e f g h i z", 3, "y"));
+    assert!(!could_heal("a b c d e f g h i z", 3, "z"));
+    assert!(!could_heal("a b c d e f g h i d", 9, "z"));
+    assert!(!could_heal("a b c d e f g h i d", 6, "d"));
+}
+
+#[test]
+fn a_removal_takes_only_nodes_that_its_name_must_mean() {
+    let topology = with_a_moved_node("z");
+    let leaving = |host: &str| {
+        let removal = Change::RemoveHost(OldHost { host: host.into(), cancel: false });
+        let later = change(&topology, removal, 0).ok()?;
+        Some(Vec::from_iter(later.nodes().filter(|&it| later.is_leaving(it)).map(|it| it.0)))
+    };
+    assert_eq!(["e", "z", "n4,n7", ",", ""].map(leaving), [const { None }; 5]);
+    assert_eq!(
+        ["d", "n4", "n4,", "n4,n6"].map(leaving),
+        [vec![3], vec![4], vec![4], vec![4, 6]].map(Some)
+    );
 }
 
 fn grow(topology: &Topology, count: usize) -> Result<Topology, Invalid> {

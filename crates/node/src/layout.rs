@@ -52,6 +52,13 @@ impl Node {
         }
     }
 
+    /// A peer has said where it listens. Coordinators place replicas, and every node tells each of them.
+    pub fn handle_address(&mut self, node: NodeId, peer: &str) {
+        if self.topology.is_coordinator(self.me) {
+            self.layout_news.note_address(node, peer, &self.topology);
+        }
+    }
+
     /// Somebody has called who may be such a node, but cannot prove it.
     pub fn handle_stranger(&mut self) {
         self.stranger_called = Some(self.now);

@@ -25,7 +25,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const SILENCE: Duration = Duration::from_millis(600);
 const CALL_AGAIN_AFTER: Duration = Duration::from_millis(40);
 
-/// A later layout, for the driver to keep on the node's disk, and to pass to the network and the API.
+/// A later layout, or the same with a node that has moved, for the driver to keep on the node's disk, and to pass to the network and the API.
 pub struct NewTopology {
     pub topology: Arc<Topology>,
     /// The node cannot take it up while it runs. The driver is to open another [`Node`](crate::Node) with it,
@@ -130,11 +130,18 @@ impl LayoutNews {
     /// The layout must be one that the catalog has replicated.
     pub fn offer(&mut self, layout: &EncodedLayout, topology: &Topology) {
         self.offered = self.offered.max(layout.version);
-        if layout.version > self.later.as_deref().unwrap_or(topology).version() {
-            match Layout::from_json(&layout.json).and_then(|it| topology.with_layout(it)) {
+        let latest = self.later.as_deref().unwrap_or(topology);
+        if layout.version > latest.version() {
+            match Layout::from_json(&layout.json).and_then(|it| latest.with_layout(it)) {
                 Ok(later) => self.later = Some(later.into()),
                 Err(error) => tracing::error!(%error, "ignoring a layout that is not valid"),
             }
+        }
+    }
+
+    pub fn note_address(&mut self, node: NodeId, peer: &str, topology: &Topology) {
+        if let Some(moved) = self.later.as_deref().unwrap_or(topology).with_address(node, peer) {
+            self.later = Some(moved.into());
         }
     }
 

@@ -62,7 +62,7 @@ pub enum Request {
     Follow(Follow),
     /// Answered with a [`Response::Read`] that has only the snapshot, once that is replicated.
     Pin(Box<crate::PinOrder>),
-    /// Only from a gateway to the catalog. Answered as its order is.
+    /// With the gateway's timestamp, or the caller's own. Answered as its order is.
     Stamped(Box<crate::StampedOrder>),
     /// The same, with how long the order had waited for its timestamp.
     Aged(Box<crate::StampedOrder>, std::time::Duration),

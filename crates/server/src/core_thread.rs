@@ -92,7 +92,10 @@ impl CoreThread {
         for arrival in input.arrivals.drain(..) {
             match arrival {
                 Arrival::Message(from, message) => node.handle_message(from, message)?,
-                Arrival::Connected => node.handle_connection(),
+                Arrival::Connected(peer, address) => {
+                    node.handle_address(peer, &address);
+                    node.handle_connection();
+                }
                 Arrival::Upgraded(version) => site.version_file.require(version)?,
                 Arrival::Gone(peer) => node.handle_peer_gone(peer),
                 Arrival::Forgotten(layout) => node.handle_forgotten_node(layout),

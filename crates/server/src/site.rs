@@ -98,6 +98,9 @@ impl Site {
 
     /// Keeps the layout, and fails if the node cannot go on with it.
     pub fn follow(&mut self, new: &NewTopology) -> Result<()> {
+        if new.topology.version() == self.latest.version() {
+            return Ok(());
+        }
         tracing::info!(version = %new.topology.version(), "the layout has changed");
         self.version_file.require(new.topology.layout().versions.required)?;
         let earlier = std::mem::replace(&mut self.latest, new.topology.clone());

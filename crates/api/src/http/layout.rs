@@ -1,14 +1,15 @@
 //! The layout, and the changes that operators make to it.
 
-use axum::Json;
+use axum::{Json, http::Uri};
 use futures_util::future::join_all;
 use ledgerline_model::layout::{Change, Layout, NewHomes, NewHost};
 use ledgerline_model::{Invalid, NodeId, limits};
-use ledgerline_protocol::Request;
+use ledgerline_protocol::{Order, Request, StampedOrder};
 use ledgerline_security::tls;
 
 use super::decode::{self, Body};
 use super::operate::{Done, done};
+use super::schemas;
 use crate::Api;
 use crate::coordinators::Coordinators;
 use crate::problem::Problem;
@@ -54,14 +55,14 @@ pub async fn add_store(api: Api, body: Body) -> Result<Json<Done>, Problem> {
 ///
 /// New shards are placed on the spares that answer. The layout's `successions` say how far they have come. With
 /// `"cancel": true`, a change that is not committed yet is given up. To repeat the request changes nothing.
-#[utoipa::path(post, path = "/v1/layout/successions",
+#[utoipa::path(post, path = "/v1/layout/successions", params(schemas::Began),
     request_body(content = Object, example = json!({"shards": ["seats-0"]})),
     responses((status = 200, description = "The layout has it.", body = Done)),
 )]
-pub async fn replace_shards(api: Api, body: Body) -> Result<Json<Done>, Problem> {
+pub async fn replace_shards(api: Api, uri: Uri, body: Body) -> Result<Json<Done>, Problem> {
     let shards = decode::object(&body.0)?;
     drop(body);
-    reshape(&api, Change::Replace(shards, answering_spares(&api).await)).await
+    reshape_as_begun(&api, &uri, Change::Replace(shards, answering_spares(&api).await)).await
 }
 
 async fn answering_spares(api: &Api) -> Vec<NodeId> {
@@ -93,18 +94,18 @@ pub async fn add_coordinators(api: Api, body: Body) -> Result<Json<Done>, Proble
     reshape(&api, Change::AddCoordinators(new_host(&api, body)?)).await
 }
 
-/// Remove a host or a node
+/// Remove a host or some nodes
 ///
-/// Its replicas move to other nodes, and then its nodes' pool in the layout becomes `removed`. The request is
+/// `host` may also name nodes, with commas. Its replicas move to other nodes, and then its nodes' pool in the layout becomes `removed`. The request is
 /// rejected if a replica would have nowhere to go. To repeat it changes nothing, and `cancel` takes it back.
-#[utoipa::path(post, path = "/v1/layout/removals",
+#[utoipa::path(post, path = "/v1/layout/removals", params(schemas::Began),
     request_body(content = Object, example = json!({"host": "d", "cancel": false})),
     responses((status = 200, description = "The layout says that its nodes are leaving.", body = Done)),
 )]
-pub async fn remove_host(api: Api, body: Body) -> Result<Json<Done>, Problem> {
+pub async fn remove_host(api: Api, uri: Uri, body: Body) -> Result<Json<Done>, Problem> {
     let host = decode::object(&body.0)?;
     drop(body);
-    reshape(&api, Change::RemoveHost(host)).await
+    reshape_as_begun(&api, &uri, Change::RemoveHost(host)).await
 }
 
 /// Choose where leaders live
@@ -140,4 +141,21 @@ fn new_host(api: &Api, body: Body) -> Result<NewHost, Problem> {
 
 pub(super) async fn reshape(api: &Api, change: Change) -> Result<Json<Done>, Problem> {
     done(api.node.call(Request::Reshape(change.into()), limits::TIMEOUT_DEFAULT).await)
+}
+
+/// For a change that another can take back. A gateway's own timestamp cannot show how long the request took to reach it.
+pub(super) async fn reshape_as_begun(
+    api: &Api,
+    uri: &Uri,
+    change: Change,
+) -> Result<Json<Done>, Problem> {
+    let Some(at) = decode::in_query(uri, "began", "must be a timestamp")? else {
+        return reshape(api, change).await;
+    };
+    let (order, patience) = (Order::Reshape(change.into()), limits::TIMEOUT_DEFAULT);
+    done(
+        api.node
+            .call(Request::Stamped(StampedOrder { order, at, patience }.into()), patience)
+            .await,
+    )
 }

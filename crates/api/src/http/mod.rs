@@ -95,13 +95,18 @@ pub fn routes(api: &Api) -> Vec<Route> {
             Route::new(Member, "/v1/layout", get(layout::layout)),
             Route::new(Admin, "/v1/layout/stores", post(layout::add_store)).with_body(),
             Route::new(Admin, "/v1/layout/groups", post(groups::add_groups)).with_body(),
-            Route::new(Admin, "/v1/layout/successions", post(layout::replace_shards)).with_body(),
+            Route::new(Admin, "/v1/layout/successions", post(layout::replace_shards))
+                .with_query(&["began"])
+                .with_body(),
             Route::new(Admin, "/v1/layout/homes", post(layout::set_homes)).with_body(),
             Route::new(Need::Root, "/v1/layout/hosts", post(layout::add_host)).with_body(),
             Route::new(Need::Root, "/v1/layout/coordinators", post(layout::add_coordinators))
                 .with_body(),
-            Route::new(Need::Root, "/v1/layout/removals", post(layout::remove_host)).with_body(),
+            Route::new(Need::Root, "/v1/layout/removals", post(layout::remove_host))
+                .with_query(&["began"])
+                .with_body(),
             Route::new(Need::Root, "/v1/layout/old-disks", post(old_disks::limit_old_disks))
+                .with_query(&["began"])
                 .with_body(),
             Route::new(Need::Root, "/v1/layout/upgrade", post(upgrade::finish_upgrade)),
             Route::new(Monitor, "/v1/overview", get(console::overview)),

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use axum::Json;
+use axum::{Json, http::Uri};
 use futures_util::future::join_all;
 use ledgerline_model::layout::{Change, Unconfirmed};
 use tokio::time::{Instant, sleep};
 
 use super::decode::{self, Body};
-use super::layout::reshape;
+use super::{layout::reshape_as_begun, schemas};
 use crate::Api;
 use crate::problem::Problem;
 
@@ -20,14 +20,14 @@ const POLL: Duration = Duration::from_millis(50);
 ///
 /// Says how many coordinators may be on old copies of their disks at once, or with null that any minority may.
 /// An earlier, lower number may still apply until `unconfirmed` is empty. To repeat the request changes nothing.
-#[utoipa::path(post, path = "/v1/layout/old-disks",
+#[utoipa::path(post, path = "/v1/layout/old-disks", params(schemas::Began),
     request_body(content = Object, example = json!({"old_disks": null})),
     responses((status = 200, description = "The layout has it. `unconfirmed` names the coordinators that may not.", body = Object)),
 )]
-pub async fn limit_old_disks(api: Api, body: Body) -> Result<Json<Unconfirmed>, Problem> {
+pub async fn limit_old_disks(api: Api, uri: Uri, body: Body) -> Result<Json<Unconfirmed>, Problem> {
     let limit = decode::object(&body.0)?;
     drop(body);
-    _ = reshape(&api, Change::OldDisks(limit)).await?;
+    _ = reshape_as_begun(&api, &uri, Change::OldDisks(limit)).await?;
     let deadline = Instant::now() + PATIENCE;
     loop {
         let topology = api.topology();

@@ -91,6 +91,13 @@ pub struct Timeout {
 }
 
 #[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Began {
+    /// The snapshot of a read that was made for this call. The call then does nothing if it arrives after one that takes it back.
+    began: Option<Timestamp>,
+}
+
+#[derive(IntoParams)]
 #[into_params(parameter_in = Header)]
 pub struct IdempotencyKey {
     /// Another place for the transaction's `id`. If both are given, they must be equal.

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use ledgerline_client::Client;
 use ledgerline_local::{note, say};
-use ledgerline_model::layout::{OldHost, Pool};
+use ledgerline_model::layout::{ClusterVersion, OldHost, Pool};
 use ledgerline_model::overview::ClusterStatus;
-use ledgerline_model::{NodeId, Topology};
+use ledgerline_model::{NodeId, Topology, status::NodeStatus};
 
 use crate::cluster::{ClusterArg, REMOVED, note_removals};
 
@@ -20,7 +20,7 @@ const POLL: Duration = Duration::from_millis(500);
 /// Each node deletes its data once its successors have all of it, and stops when it is removed.
 #[derive(clap::Args)]
 pub struct Remove {
-    /// A host, or a single node
+    /// A host, or nodes with commas between them
     #[arg(value_name = "HOST")]
     host: String,
     #[command(flatten)]
@@ -37,20 +37,27 @@ impl Remove {
     pub async fn run(self) -> Result<()> {
         let host = self.host.split('@').next().unwrap_or_default().into();
         let (client, host) = (self.cluster.client()?, OldHost { host, cancel: self.cancel });
-        let client = client.refreshed().await;
-        crate::store::explain(client.remove_host(&host).await)?;
+        let unchanged = "the cluster has not been changed by this run";
+        let client = client.try_refreshed().await.context(unchanged)?;
+        let meant = host.nodes(client.topology().layout()).context(unchanged)?;
+        let nodes = OldHost::of_nodes(&meant, self.cancel);
+        let order = order_for(&client, &host, &nodes).await.context(unchanged)?;
+        if !self.cancel {
+            note!("Removing {}", Vec::from_iter(meant.iter().map(|it| &*it.name)).join(" "));
+        }
+        crate::store::explain(client.remove_host(order).await)?;
         let mut client = client.refreshed().await;
         let patience = Duration::from_secs(self.timeout_s);
         let ending = match self.cancel {
             true => Ok(()),
-            false => watch(&mut client, &host, patience, self.cluster.path()).await,
+            false => watch(&mut client, &host.host, &nodes, patience, self.cluster.path()).await,
         };
         if let Err(error) = note_removals(client.topology(), self.cluster.path()) {
             note!(
                 "If the Helm chart runs the cluster, add a line `{REMOVED}NAME` to its file for each node: {error:#}"
             );
         }
-        let removed = host.nodes(client.topology().layout()).into_iter();
+        let removed = nodes.nodes(client.topology().layout())?.into_iter();
         let removed = removed.filter(|it| it.pool == Pool::Removed).map(|it| &*it.name);
         let (host, names) = (&host.host, Vec::from_iter(removed).join(" "));
         if ending.is_ok() && !self.cancel {
@@ -65,14 +72,43 @@ impl Remove {
     }
 }
 
-async fn watch(client: &mut Client, host: &OldHost, patience: Duration, file: &Path) -> Result<()> {
+/// An order that can act only on `nodes`, which are those that the command's own file has on the host.
+async fn order_for<'a>(
+    client: &Client,
+    host: &'a OldHost,
+    nodes: &'a OldHost,
+) -> Result<&'a OldHost> {
+    let (topology, status) = (client.topology(), client.status().await?);
+    let mut order = nodes;
+    for report in status.nodes.iter().filter(|it| topology.has_node(it.id)) {
+        host.check_place(&report.name, topology.node(report.id).host(), &report.host)?;
+        let is_earlier = |it: &NodeStatus| it.newest_version < ClusterVersion::NAMED_REMOVALS;
+        // If that one leads, it takes no list, and reads the host's name by its own file.
+        if topology.is_coordinator(report.id) && report.status.as_ref().is_some_and(is_earlier) {
+            let theirs = client.node(report.id).layout().await?;
+            for node in theirs.nodes.iter().filter(|it| topology.has_node(it.id)) {
+                host.check_place(&node.name, topology.node(node.id).host(), node.entry().host())?;
+            }
+            order = host;
+        }
+    }
+    Ok(order)
+}
+
+async fn watch(
+    client: &mut Client,
+    host: &str,
+    nodes: &OldHost,
+    patience: Duration,
+    file: &Path,
+) -> Result<()> {
     let (mut told, mut told_at) = (String::new(), Instant::now());
     loop {
         *client = client.refreshed().await;
         let topology = client.topology();
         // In case the command is interrupted. A failure is reported at its end.
         _ = note_removals(topology, file);
-        let mut left = host.nodes(topology.layout());
+        let mut left = nodes.nodes(topology.layout())?;
         left.retain(|it| it.pool != Pool::Removed);
         if left.is_empty() {
             return Ok(());
@@ -87,11 +123,10 @@ async fn watch(client: &mut Client, host: &OldHost, patience: Duration, file: &P
         }
         ensure!(
             told_at.elapsed() < patience,
-            "{} has not been removed yet. A replica moves only while all the others of its group are sound \
+            "{host} has not been removed yet. A replica moves only while all the others of its group are sound \
              and have copied its change feed, and its old files are kept while the group has a loss: see \
              `ledgerline status`. Run this again to wait, or with --cancel to keep the nodes. If the host is \
-             too sick to be copied from, stop its nodes",
-            host.host
+             too sick to be copied from, stop its nodes"
         );
         tokio::time::sleep(POLL).await;
     }

@@ -31,6 +31,7 @@ mod on_sale;
 mod refounding;
 mod regrouping;
 mod rekey;
+mod removals;
 mod removed_files;
 mod restorable;
 mod safe_defaults;

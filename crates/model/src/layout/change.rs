@@ -5,7 +5,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Layout, NodeRecord, OldDisks, OldShards, Pool, SLOTS, StoreRecord, Versions, spares::Spares,
+    Layout, NodeRecord, OldDisks, OldHost, OldShards, Pool, SLOTS, StoreRecord, Versions,
+    spares::Spares,
 };
 use crate::cluster::{NodeEntry, check_addresses};
 use crate::{GroupId, Invalid, NodeId, StoreKind, Topology};
@@ -49,38 +50,6 @@ pub struct NewStore {
     #[serde(rename = "type")]
     pub kind: StoreKind,
     pub shards: usize,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OldHost {
-    /// Or else the name of a single node.
-    pub host: String,
-    /// Those of its nodes that have not been removed yet are to stay after all.
-    #[serde(default)]
-    pub cancel: bool,
-}
-
-impl OldHost {
-    /// With those that have been removed.
-    pub fn nodes<'a>(&self, layout: &'a Layout) -> Vec<&'a NodeRecord> {
-        let named = |is_it: &dyn Fn(&&NodeRecord) -> bool| {
-            Vec::from_iter(layout.nodes.iter().filter(is_it))
-        };
-        let on_it = named(&|node| node.entry().host() == self.host);
-        if on_it.is_empty() { named(&|node| node.name == self.host) } else { on_it }
-    }
-
-    fn remove_from(&self, layout: &mut Layout, topology: &Topology) -> Result<(), Invalid> {
-        let nodes = self.nodes(topology.layout());
-        if nodes.is_empty() {
-            return Err(Invalid::new("host", "the cluster has no host and no node of that name"));
-        }
-        for node in nodes.into_iter().filter(|node| node.pool != Pool::Removed) {
-            layout.node_mut(node.id).is_leaving = !self.cancel;
-        }
-        Ok(())
-    }
 }
 
 impl Change {

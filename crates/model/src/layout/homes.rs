@@ -45,7 +45,7 @@ impl Zones {
         let shards = file.stores.iter().flat_map(|store| &store.shards);
         let mut groups = [&file.catalog].into_iter().chain(&file.decision_groups).chain(shards);
         let first = topology.node_named(&groups.nth(group.id.0.into())?[member])?;
-        let host = topology.node(first).host();
+        let host = topology.machine_of(first);
         // One machine is in one zone.
         (topology.host_of(first) == host && !topology.is_leaving(first)).then_some(host)
     }

@@ -15,6 +15,7 @@ mod old_disks;
 mod owners;
 mod ranks;
 mod registrars;
+mod removal;
 mod spares;
 mod succession;
 mod tenure;
@@ -25,12 +26,13 @@ use std::ops::{Not, Range};
 use serde::{Deserialize, Serialize};
 
 pub use self::authority::Authority;
-pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore, OldHost};
+pub use self::change::{Change, NODES_PER_HOST, NewHost, NewStore};
 pub use self::growth::{Growth, GrowthStage, MoreGroups};
 pub use self::homes::{Homes, Zones};
 pub use self::lineage::{Lineage, Stage, Succession};
 pub use self::old_disks::{OldDisks, Unconfirmed};
 pub use self::ranks::{NewHomes, Ranks};
+pub use self::removal::OldHost;
 pub use self::succession::OldShards;
 pub use self::tenure::{FirstCopy, Tenure};
 use crate::cluster::{ClusterFile, Members, NodeEntry};
@@ -79,6 +81,9 @@ pub struct Layout {
     /// A copy of [the cluster file's](ClusterFile::registrars), which an archive keeps for a restore.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub registrars: Vec<String>,
+    /// That the cluster file's note of [shared hosts](ClusterFile::shared_hosts) has held, for when addresses have changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shared_hosts: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -143,7 +143,7 @@ impl ClusterStatus {
             id: node.id,
             name: node.name.clone(),
             api: node.api.clone(),
-            host: topology.node(node.id).host().into(),
+            host: topology.machine_of(node.id).into(),
             zone: node.zone.clone(),
             safe_to_restart: can_restart[node.id],
             status: statuses[node.id].take(),
@@ -167,8 +167,10 @@ impl LayoutStatus {
     fn new(topology: &Topology, health: &Health) -> Self {
         let mut homes = BTreeMap::<_, Vec<_>>::new();
         for node in topology.nodes() {
-            let entry = topology.node(node);
-            homes.entry((&entry.zone, entry.host())).or_default().push(node);
+            homes
+                .entry((&topology.node(node).zone, topology.machine_of(node)))
+                .or_default()
+                .push(node);
         }
         let hosts = homes.into_iter().map(|((zone, name), nodes)| {
             let up = nodes.iter().filter(|&&node| health.answers(node));

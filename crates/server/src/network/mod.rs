@@ -67,8 +67,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 pub enum Arrival<M> {
     /// A coordinator requires this cluster version, which must be on the disk before its messages are taken.
     Upgraded(ClusterVersion),
-    /// A peer has said hello. Its messages follow.
-    Connected,
+    /// A peer has said hello, and where it listens. Its messages follow.
+    Connected(NodeId, String),
     Message(NodeId, M),
     /// The peer's last connection was closed from its end, or a dial was refused.
     Gone(NodeId),
@@ -424,8 +424,8 @@ impl<M: Serialize + DeserializeOwned> Network<M> {
                             arrivals.push(Arrival::Upgraded(self.required));
                         }
                         peer = Some(node);
+                        arrivals.push(Arrival::Connected(node, theirs.address.clone()));
                         greeting = Some(theirs);
-                        arrivals.push(Arrival::Connected);
                     }
                 }
                 Ok(if peer.is_some_and(|node| peers[node].is_outsider) {

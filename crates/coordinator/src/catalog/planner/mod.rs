@@ -28,8 +28,12 @@ pub struct View<'a> {
 }
 
 /// One for each kind of change, the most urgent first.
-const RULES: &[fn(View) -> Option<Layout>] =
-    &[with_a_store_opened, healing::with_changes_ended, healing::with_members_moved];
+const RULES: &[fn(View) -> Option<Layout>] = &[
+    with_a_store_opened,
+    healing::with_changes_ended,
+    healing::with_members_moved,
+    with_shared_hosts_logged,
+];
 
 /// The next layout, still under the old version, if anything is to change.
 pub fn plan(view: View) -> Option<Layout> {
@@ -43,4 +47,10 @@ fn with_a_store_opened(View { topology, fences, .. }: View) -> Option<Layout> {
     let mut layout = topology.layout().clone();
     layout.stores[store].is_forming = false;
     Some(layout)
+}
+
+/// Not before every group has formed, since `bootstrap` takes a logged layout to mean that.
+fn with_shared_hosts_logged(View { topology, census, .. }: View) -> Option<Layout> {
+    let layout = census.is_complete().then(|| topology.with_shared_hosts_logged())?;
+    layout.filter(|_| topology.groups().iter().all(|it| census.leader(it).is_some()))
 }

@@ -75,7 +75,7 @@ impl End {
         let now = clock.unwrap().now;
         for arrival in self.network.receive(now) {
             match arrival {
-                Arrival::Connected => self.has_connected = true,
+                Arrival::Connected(..) => self.has_connected = true,
                 Arrival::Message(..) if !self.has_connected => panic!("a message came unannounced"),
                 arrival => self.arrivals.push(arrival),
             }
