@@ -72,6 +72,22 @@ def test_every_query_of_the_dashboard_has_figures(client, ask):
         eventually(query, partial(has_figures, query))
 
 
+def test_the_dashboard_counts_groups_that_are_wholly_dead(cluster, ask):
+    panels = json.loads((ROOT / "docs/dashboard.json").read_text())["panels"]
+    queries = {it["legendFormat"]: it["expr"] for panel in panels for it in panel["targets"]}
+
+    def shows(count, down):
+        asked = queries["groups without a leader"], "sum(1 - up)"
+        found = [it["value"][1] for query in asked for it in ask("query", query=query)["result"]]
+        return found == [str(count), str(down)]
+
+    eventually("a sound cluster", lambda: shows(0, down=0))
+    cluster.kill(*cluster.group("orders-0")["members"])
+    eventually("the dead shard", lambda: shows(1, down=3))
+    cluster.kill(*cluster.group("catalog")["members"])
+    eventually("the coordinators' three groups too", lambda: shows(4, down=6))
+
+
 def test_prometheus_notices_a_lost_shard(cluster, client, ask):
     def raised():
         labels = (alert["labels"] for alert in ask("alerts")["alerts"])

@@ -125,6 +125,33 @@ def test_a_frozen_shard_and_the_key_that_is_held_meanwhile_are_named(cluster: Cl
     assert "explain" not in call(cluster, f"transactions/{waiter['id']}")
 
 
+def test_a_shard_that_has_put_a_checkout_in_line_is_not_called_silent(cluster: Cluster) -> None:
+    commit(cluster, take("1"), ORDER)
+    with ThreadPoolExecutor() as pool, cluster.paused(*cluster.group("orders-0")["members"]):
+        pool.submit(commit, cluster, *map(take, map(str, range(2, 2_002))), ORDER)
+        eventually("the holder", lambda: call(cluster, "locks")["locks"])
+        # These are more than their shard can explain in their time.
+        crowd = [
+            {"id": new_id(), "ops": [take(str(2 + n))], "timeout_ms": 300} for n in range(2_000)
+        ]
+        call(cluster, "batch", {"transactions": crowd})
+    found = [explained(cluster, it["id"]).get("explain") for it in crowd[::20]]
+    said = [it["summary"] for it in found if it]
+    assert said and not [it for it in said if "seats-0 was silent" in it]
+
+
+def test_the_command_names_the_operation_and_whose_ids_it_sees(secure_cluster: Cluster) -> None:
+    def send(*ops: Any) -> str:
+        root = f"Bearer {secure_cluster.env['LEDGERLINE_TOKEN']}"
+        return str(call(secure_cluster, "transactions", {"ops": ops}, authorization=root)["id"])
+
+    send(take("12"))
+    refused = send(take("11"), take("12"))
+    assert "condition_failed, in ops[1]" in run(secure_cluster, "explain", refused, "--as-app=root")
+    monitor = run(secure_cluster, "token", "create", "--app=on-call", "monitor").strip()
+    assert "another application" in run(secure_cluster, "explain", refused, "--token", monitor)
+
+
 def test_a_hot_key_is_named_with_a_buyer_who_held_it(cluster: Cluster) -> None:
     batch = {"transactions": [{"ops": [PUT]}] * 200, "timeout_ms": 20_000}
     results = call(cluster, "batch", batch)["results"]
@@ -187,7 +214,9 @@ def test_a_malformed_field_is_rejected_and_a_malformed_header_ignored(cluster: C
 
 
 @contextmanager
-def collector(is_stuck: bool = False) -> Iterator[tuple[str, list[Any]]]:
+def collector(
+    is_stuck: bool = False, tls: ssl.SSLContext | None = None
+) -> Iterator[tuple[str, list[Any]]]:
     spans: list[Any] = []
     ended = threading.Event()
 
@@ -206,9 +235,11 @@ def collector(is_stuck: bool = False) -> Iterator[tuple[str, list[Any]]]:
             self.end_headers()
 
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
-            yield f"http://127.0.0.1:{server.server_port}", spans
+            yield f"http{'s' if tls else ''}://127.0.0.1:{server.server_port}", spans
         finally:
             ended.set()
             server.shutdown()
@@ -257,6 +288,32 @@ def test_sampled_commits_are_exported_within_their_callers_trace(
     vote = next(it for it in spans if it.name == "vote" and is_a_step_of(it, refused["id"]))
     assert "orders-0 was silent" in attributes(vote)["ledgerline.detail"]
     assert "gala" not in str(spans)
+
+
+@pytest.mark.parametrize("sampler", ["ParentBased_Always_Off", "jaeger_remote"])
+def test_spans_go_by_mutual_tls_and_no_samplers_name_exports_every_commit(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, sampler: str
+) -> None:
+    make = f"{tool('openssl')} req -x509 -newkey rsa:2048 -nodes -days 1"
+    signed = "-CA ca.crt -CAkey ca.key -addext subjectAltName=IP:127.0.0.1"
+    for name, options in [("ca", ""), ("own", f"{signed} -addext basicConstraints=CA:false")]:
+        words = f"{make} -keyout {name}.key -out {name}.crt -subj /CN={name} {options}".split()
+        subprocess.run(words, cwd=tmp_path, capture_output=True, check=True)
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=tmp_path / "ca.crt")
+    tls.load_cert_chain(tmp_path / "own.crt", tmp_path / "own.key")
+    tls.verify_mode = ssl.CERT_REQUIRED
+    files = {"CERTIFICATE": "ca.crt", "CLIENT_CERTIFICATE": "own.crt", "CLIENT_KEY": "own.key"}
+    with collector(tls=tls) as (endpoint, spans):
+        for name, file in files.items():
+            monkeypatch.setenv(f"OTEL_EXPORTER_OTLP_{name}", str(tmp_path / file))
+        monkeypatch.setenv("OTEL_EXPORTER_OTLP_ENDPOINT", endpoint)
+        monkeypatch.setenv("OTEL_BSP_SCHEDULE_DELAY", "50")
+        monkeypatch.setenv("OTEL_TRACES_SAMPLER", sampler)
+        with dev(tmp_path / "dev-cluster") as cluster:
+            commit(cluster, take("1"))
+            commit(cluster, take("2"), traceparent=PARENT)
+            eventually("the span", lambda: any(it.trace_id.hex() == TRACE for it in spans))
+    assert {it.trace_id.hex() for it in spans} == {TRACE}
 
 
 def test_a_collector_that_never_answers_holds_up_no_commit(

@@ -81,6 +81,20 @@ def test_the_chart_gives_a_coordinator_memory_for_each_of_its_groups(tmp_path):
     assert set(budgets.values()) == {2048}
 
 
+def test_the_chart_sizes_an_added_coordinator_and_allows_for_added_groups(tmp_path):
+    with dev(tmp_path / "cluster") as cluster:
+        words = "host add 127.0.74.10 --spares 1 --coordinators 1"
+        subprocess.run([BINARY, *words.split()], env=cluster.env, check=True)
+        text = (cluster.directory / "cluster.toml").read_text()
+    text = re.sub(r'(name = "(.*)"\npeer = ")[^:]*', r"\1\2.shop.svc", text)
+    (tmp_path / "cluster.toml").write_text(text)
+    pods = of_kind("StatefulSet", render_file(tmp_path)).items()
+    nodes = {name: pod["spec"]["template"]["spec"]["containers"][0] for name, pod in pods}
+    budgets = {name: int(argument(it, "memory-mib")) for name, it in nodes.items()}
+    larger = {name: it for name, it in budgets.items() if it != 2048}
+    assert larger == {f"coordinator-{number}": 4 * 832 for number in range(4)}
+
+
 def test_the_chart_refuses_hosts_that_its_services_would_not_answer_for(tmp_path):
     _, rendered = render(tmp_path, namespace="other")
     assert rendered.returncode == 1

@@ -474,3 +474,14 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [status-calls-a-fatal-restart-safe](status-calls-a-fatal-restart-safe.md): `status` called a restart safe that stopped every sale
 - [distant-status-misses-added-stores](distant-status-misses-added-stores.md): On a slow link, `status` left out added stores
 - [moved-host-keeps-its-old-address](moved-host-keeps-its-old-address.md): A machine that had moved was emptied under its old address
+- [two-pooled-mirrors-count-money-twice](two-pooled-mirrors-count-money-twice.md): Two mirrors behind a pooler could apply a transfer twice
+- [explanation-blames-a-seat-for-a-frozen-store](explanation-blames-a-seat-for-a-frozen-store.md): An explanation blamed a seat for a frozen store
+- [explanation-calls-a-healthy-shard-silent](explanation-calls-a-healthy-shard-silent.md): An explanation called a healthy shard silent
+- [explain-says-less-than-lookup](explain-says-less-than-lookup.md): `explain` said less than `lookup`
+- [console-forgets-a-short-outage](console-forgets-a-short-outage.md): The console forgot a short outage that nobody watched
+- [dashboard-hides-a-dead-group](dashboard-hides-a-dead-group.md): The dashboard hid a group that was wholly dead
+- [chart-sizes-coordinators-by-their-first-groups](chart-sizes-coordinators-by-their-first-groups.md): The chart sized coordinators by their first groups
+- [grow-refuses-the-budget-it-asks-for](grow-refuses-the-budget-it-asks-for.md): `groups grow` refused the budget that it asked for
+- [sparse-copy-leaves-no-ballast](sparse-copy-leaves-no-ballast.md): A sparse copy of a data directory left no ballast
+- [standard-trace-variables-are-misread](standard-trace-variables-are-misread.md): Standard `OTEL_` variables were misread
+- [statements-second-page-has-todays-balance](statements-second-page-has-todays-balance.md): A past statement's second page showed today's balance

@@ -13,5 +13,6 @@ resources:
   requests: {cpu: 500m, memory: 4Gi}
 # Of each coordinator, if they differ. A busy one in twelve groups should have 12Gi.
 coordinatorResources: {}
-# Each node's memory budget. The rest of its request is for the page cache. A coordinator gets at least 832 for each of its groups.
+# Each node's memory budget. The rest of its request is for the page cache. A coordinator gets at least 832 for each group
+# that `groups grow` could give it.
 memoryMib: 2048

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use ledgerline_model::explain::{At, Explanation, Step, StepName, WaitedFor};
+use ledgerline_model::explain::{At, Explanation, SLOW, Step, StepName, WaitedFor};
 use ledgerline_model::{Date, GroupId, NodeId, Topology, layout::ClusterVersion};
 use ledgerline_protocol::notes::{Course, Notes, Receipt, TurnedAway, Wait};
 use ledgerline_protocol::{Admin, Request, Response, TxnKey, Unavailable};
@@ -158,7 +158,17 @@ impl Narrator<'_> {
         let wait =
             course.wait.as_deref().filter(|it| !course.is_silent || Some(it.0) == course.slowest);
         let (waited_for, mut detail) = match (wait, course.slowest.map(|it| self.group(it))) {
-            (Some((shard, wait)), _) => self.wait(*shard, wait),
+            (Some((shard, wait)), slowest) => {
+                let (mut waited_for, mut detail) = self.wait(*shard, wait);
+                if let Some(other) = slowest.filter(|_| course.slowest != Some(*shard)) {
+                    detail += &format!(". It also waited long for shard {other}'s vote");
+                    waited_for.groups.push(other);
+                }
+                (waited_for, detail)
+            }
+            (None, Some(shard)) if course.is_silent && took < SLOW => {
+                (of_groups([shard.clone()]), format!("it ended before shard {shard} had voted"))
+            }
             (None, Some(shard)) if course.is_silent => {
                 (of_groups([shard.clone()]), format!("shard {shard} was silent, and never voted"))
             }

@@ -28,7 +28,10 @@ pub fn run(Args { id, cluster, json }: Args) -> Result<()> {
         let (client, mut next, mut seen) = (cluster.client_of_an_app()?, Some(id), Vec::new());
         while let Some(id) = next.filter(|it| !seen.contains(it) && seen.len() < MOST_TRIES) {
             let found = client.explain(id).await?;
-            let text = if json { serde_json::to_string(&found)? } else { describe(&found) };
+            let text = match json {
+                true => serde_json::to_string(&found)?,
+                false => describe(&found, client.topology().file().security.is_some()),
+            };
             writeln!(io::stdout(), "{}{text}", if json || seen.is_empty() { "" } else { "\n" })?;
             seen.push(id);
             next = found.explain.and_then(|it| it.retry_of);
@@ -37,14 +40,22 @@ pub fn run(Args { id, cluster, json }: Args) -> Result<()> {
     })
 }
 
-fn describe(Explained { id, outcome, reason, at, explain, .. }: &Explained) -> String {
+fn describe(found: &Explained, is_secure: bool) -> String {
+    let Explained { id, outcome, reason, at, explain, rest } = found;
     let mut head = format!("{id} {outcome}");
     head.extend(reason.map(|it| format!(": {it}")));
+    head.extend(rest.get("op").filter(|it| it.is_u64()).map(|it| format!(", in ops[{it}]")));
     head.extend(at.as_ref().map(|it| format!(", at {it}")));
     let Some(explain) = explain else {
-        let none = "Nothing is kept of it. It was quick and no retry, or it is too long ago, or was \
+        let none = "No timings are kept of it. It was quick and no retry, or it is too long ago, or was \
                     not sampled under overload, or its coordinator is away.";
-        return format!("{}\n{none}", printable(&head));
+        let whose = match is_secure && outcome == "unknown" {
+            true => {
+                "It may be another application's id, which shows only with `admin` and --as-app. Otherwise:\n"
+            }
+            false => "",
+        };
+        return format!("{}\n{whose}{none}", printable(&head));
     };
     let row = |it: &Step| [it.step.as_str().into(), format!("{:.1}", it.ms), it.detail.clone()];
     let mut lines = vec![

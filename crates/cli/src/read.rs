@@ -91,6 +91,7 @@ pub fn run(args: Args) -> Result<()> {
         args.cluster.load_current()?;
     }
     let mut flags = Vec::new();
+    let is_part = args.target.as_ref().is_some_and(Target::shows_part_beside_the_latest_balance);
     let response = crate::block_on(async {
         let client = args.cluster.client()?;
         let (ReadRequest { snapshot, reads }, timeout) = match (args.file, args.target) {
@@ -112,12 +113,24 @@ pub fn run(args: Args) -> Result<()> {
     let text = if args.json {
         serde_json::to_string(&json::ReadResults::from(response))?
     } else {
+        let show = |(answer, flag)| match answer {
+            Answer::Balance(Some(it)) if is_part => format!("latest balance {it}"),
+            answer => show(answer, flag),
+        };
         response.results.into_iter().zip(flags).map(show).collect::<Vec<_>>().join("\n\n")
     };
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
 impl Target {
+    /// As on a later page of a past statement, whose cursor does not say where that ends.
+    fn shows_part_beside_the_latest_balance(&self) -> bool {
+        match &self.before {
+            Some(before) => before.parse::<Timestamp>().is_err(),
+            None => self.after.is_some(),
+        }
+    }
+
     fn request(self, topology: &Topology) -> Result<ReadRequest> {
         let Self { store, partition, key, timer, after, before, reverse, limit, snapshot } = self;
         let stores = topology.stores();
@@ -154,7 +167,7 @@ impl Target {
 }
 
 /// `flag` is the one with which a page goes on.
-fn show((answer, flag): (Answer, &str)) -> String {
+fn show(answer: Answer, flag: &str) -> String {
     let plain = |value| match value {
         kv::Value::Text(text) => text.into(),
         kv::Value::Counter(count) => count.to_string(),

@@ -3,16 +3,24 @@
 {{- $isSecure := hasKey $file "security" }}
 {{- $labels := dict "app.kubernetes.io/name" "ledgerline" "app.kubernetes.io/instance" .Release.Name }}
 
+{{- $coordinators := concat $file.catalog (default list $file.spare_coordinators) }}
+{{- range $file.decision_groups }}{{ $coordinators = concat $coordinators . | uniq }}{{ end }}
+
 {{- $hosts := dict }}
+{{- $remaining := 0 }}
 {{- range concat $file.node (default list $file.spare) }}
   {{- if regexMatch (printf "(?m)^# Removed: %s\\s*$" .name) $.Values.cluster }}{{ continue }}{{ end }}
   {{- $pattern := printf "^[a-z]([-a-z0-9]*[a-z0-9])?\\.%s\\.svc(\\..+)?:[0-9]+$" $.Release.Namespace }}
   {{- if not (regexMatch $pattern .peer) }}
     {{- fail (printf "%s is at %s. Give `init` hosts like db1.%s.svc" .name .peer $.Release.Namespace) }}
   {{- end }}
+  {{- if has .name $coordinators }}{{ $remaining = add1 $remaining }}{{ end }}
   {{- $host := splitList "." .peer | first }}
   {{- $_ := set $hosts $host (append (default list (get $hosts $host)) .) }}
 {{- end }}
+{{- /* The file has only the first groups. `groups grow` can make one for each coordinator, and they move. */}}
+{{- $places := mul (max (len $file.decision_groups) (len $coordinators)) (len (first $file.decision_groups)) }}
+{{- $replicas := divf $places (max 1 $remaining) | ceil | int | add1 }}
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -81,12 +89,7 @@ spec:
                 matchLabels: {{ toJson $labels }}
       containers:
         {{- range $nodes }}
-        {{- $name := .name }}
-        {{- $groups := list }}
-        {{- range append $file.decision_groups $file.catalog }}
-          {{- if has $name . }}{{ $groups = append $groups . }}{{ end }}
-        {{- end }}
-        - {{- include "ledgerline.container" (dict "node" . "replicas" (len $groups) "values" $.Values "isSecure" $isSecure) | nindent 10 }}
+        - {{- include "ledgerline.container" (dict "node" . "replicas" (ternary $replicas 1 (has .name $coordinators)) "values" $.Values "isSecure" $isSecure) | nindent 10 }}
         {{- end }}
       volumes:
         - {name: cluster, configMap: {name: {{ $.Release.Name }}-cluster}}

@@ -53,7 +53,9 @@ pub async fn add_groups(api: Api, body: Body) -> Result<Json<Done>, Problem> {
 /// Why the node cannot take so many more replicas. One that has none reports neither its disk nor its budget.
 fn lack_of(replicas: &[&StorageStats], more: u64, overcommit: bool) -> Option<String> {
     let storage = replicas.first()?;
-    let budget = replicas.iter().map(|it| it.memory_budget_bytes).sum::<u64>();
+    // Each share has been rounded down.
+    let shares = replicas.iter().map(|it| it.memory_budget_bytes);
+    let budget = shares.sum::<u64>().next_multiple_of(1 << 20);
     let count = replicas.len() as u64 + more;
     let (disk, memory) = (more * DISK_BYTES, count * Tuning::LEAST_MEMORY_BYTES as u64);
     if storage.disk_short || storage.disk_free_bytes < disk {
@@ -90,5 +92,21 @@ mod tests {
         );
         assert!(lack(1_900, 1_792, false).unwrap().contains("budget of 9500 MiB"));
         assert_eq!(lack(1_900, 1_792, true), None);
+    }
+
+    #[test]
+    fn the_budget_that_is_asked_for_is_enough_however_it_divides() {
+        for replicas in 1..13 {
+            let lack = |budget: usize| {
+                let storage = StorageStats {
+                    memory_budget_bytes: (budget / replicas) as u64,
+                    disk_free_bytes: DISK_BYTES,
+                    ..StorageStats::default()
+                };
+                lack_of(&vec![&storage; replicas], 1, false)
+            };
+            let asked = (replicas + 1) * Tuning::LEAST_MEMORY_BYTES;
+            assert!(lack(asked).is_none() && lack(asked - (1 << 20)).is_some(), "{replicas}");
+        }
     }
 }

@@ -83,6 +83,8 @@ async fn read_shows_each_type_of_store_and_no_control_characters() {
     assert!(read("orders ada o", 0).contains(r#"{"seat":2}"#));
     let account = read("payments ada", 0);
     assert!(account.starts_with("balance 70\n") && account.contains("+70     bank"), "{account}");
+    let later_page = read(&format!("payments ada --after {before}"), 0);
+    assert!(later_page.starts_with("latest balance 70\n"), "{later_page}");
     assert!(read("stock A", ERROR).contains("only seats, payments, orders"));
     read("seats", USAGE);
     read("--json", USAGE);

@@ -1,7 +1,7 @@
 //! What coordinators note of a slow or refused transaction names its true cause.
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::{GroupId, NodeId, Op, Reason, TxnId};
+use ledgerline_model::{GroupId, NodeId, Op, Reason, TxnId, doc};
 use ledgerline_protocol::notes::{Course, Names, Notes, Wait};
 use ledgerline_protocol::{Admin, RequestId, Response, TxnKey};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
@@ -92,6 +92,27 @@ fn a_frozen_shard_is_blamed_and_so_is_the_holder_of_a_key() -> Result<()> {
         let holder = TxnKey { id: script.id_in(holder)?, app: <_>::default() };
         let wait = (seats, Wait::Key(names, Some(holder), 1));
         ensure!(course.wait.as_deref() == Some(&wait), "the holder is not named: {course:?}");
+        Ok(())
+    })
+}
+
+#[test]
+fn a_short_wait_for_a_key_is_not_blamed_for_a_long_one_for_a_shard() -> Result<()> {
+    of_sizes(|script, leader| {
+        let ((payments, slow), (_, holding)) = (script.replicas_of(1), script.replicas_of(2));
+        slow.iter().chain(&holding).for_each(|&it| script.cluster.pause(it));
+        let order = ops::doc("bob", "1", doc::Change::Delete, None);
+        script.begin(leader, vec![ops::put("gala", "12", "bob"), order]);
+        script.run_for(ms(10));
+        let call =
+            script.begin(leader, vec![ops::put("gala", "12", "ann"), ops::open("ann", false)]);
+        script.run_for(ms(90));
+        holding.iter().for_each(|&it| script.cluster.resume(it, ms(0)));
+        script.run_for(ms(130));
+        slow.iter().for_each(|&it| script.cluster.resume(it, ms(0)));
+        script.run_for(ms(1_000));
+        let course = script.course_of(leader, call)?;
+        ensure!(course.slowest == Some(payments) && course.wait.is_none(), "{course:?}");
         Ok(())
     })
 }

@@ -13,6 +13,7 @@ use super::overview::{GroupRow, Overview};
 const KEPT_FOR: Duration = Duration::from_secs(15 * 60);
 /// A group's disks are called slow from this p99 of a forced write.
 const SLOW_SYNC_MS: f64 = 100.0;
+const LONG_STEP_MS: f64 = 1_000.0;
 const NAMES_KEPT: usize = 5;
 
 /// Each sample is in JSON. There is at most one for each [`FRESH_FOR`](super::FRESH_FOR).
@@ -67,7 +68,12 @@ impl Sample {
 }
 
 /// Says in words what an operator would otherwise have to find in the tables.
-fn findings(Overview { silent, groups, shed, layout, aborted, .. }: &Overview) -> Vec<Finding> {
+fn findings(overview: &Overview) -> Vec<Finding> {
+    let Overview { silent, groups, shed, layout, aborted, timings, .. } = overview;
+    // A group that has come and gone between two surveys leaves only these.
+    let is_long = |step: &&str| timings.get(step).and_then(|it| it.ms(1.0)) >= Some(LONG_STEP_MS);
+    let long_steps =
+        ["validate", "vote", "timestamp", "decide", "read"].into_iter().filter(is_long);
     let those = |test: fn(&GroupRow) -> bool| {
         groups.iter().filter(|it| test(it)).map(|it| it.status.name.clone()).collect()
     };
@@ -96,6 +102,7 @@ fn findings(Overview { silent, groups, shed, layout, aborted, .. }: &Overview) -
             those(|it| it.status.in_doubt > 0),
         ),
         ("Disk syncs over 100 ms", those(|it| it.sync.ms(0.99) >= Some(SLOW_SYNC_MS))),
+        ("Some calls took over a second, in", long_steps.map(String::from).collect()),
         ("Transactions ended as", reasons.map(|it| it.as_str().into()).collect()),
         ("Overloaded", Vec::from_iter((*shed > 0).then(|| "requests are turned away".into()))),
     ];
@@ -109,7 +116,21 @@ fn findings(Overview { silent, groups, shed, layout, aborted, .. }: &Overview) -
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_model::status::Histogram;
+
     use super::*;
+
+    #[test]
+    fn one_long_wait_between_two_surveys_is_a_finding() {
+        let found = |longest_ms| {
+            let (mut waits, mut overview) = (Histogram::default(), Overview::default());
+            (0..1_000).for_each(|_| waits.record(Duration::from_millis(2)));
+            waits.record(Duration::from_millis(longest_ms));
+            overview.timings.entry("vote").or_default().add(&waits, &Histogram::default());
+            Vec::from_iter(findings(&overview).into_iter().flat_map(|it| it.names))
+        };
+        assert_eq!([found(500), found(2_500)], [vec![], vec!["vote".to_owned()]]);
+    }
 
     #[test]
     fn it_keeps_a_quarter_of_an_hour() {

@@ -1,7 +1,7 @@
 //! The console: one page, built into the binary, and the overview that it polls.
 //!
 //! However many consoles ask, a coordinator surveys the cluster at most once in [`FRESH_FOR`]. While none is open it
-//! does so seldom, for its history. Rates and quantiles are the difference between two surveys.
+//! does so less often, for its history. Rates and quantiles are the difference between two surveys.
 
 mod history;
 mod overview;
@@ -28,7 +28,7 @@ const FRESH_FOR: Duration = Duration::from_millis(900);
 const COMPARABLE_FOR: Duration = Duration::from_secs(30);
 /// While no console is open, a coordinator's surveys are this far apart for each node, within these bounds.
 const REST_FOR_EACH_NODE: Duration = Duration::from_millis(100);
-const LEAST_REST: Duration = Duration::from_secs(5);
+const LEAST_REST: Duration = Duration::from_secs(1);
 const MOST_REST: Duration = Duration::from_secs(20);
 const SHARDS_ASKED: usize = 3;
 const LOCKS_ASKED: u32 = 300;
@@ -103,7 +103,7 @@ pub async fn keep_history(api: Api) {
         let rest = (REST_FOR_EACH_NODE * nodes).clamp(LEAST_REST, MOST_REST);
         // The coordinators must not all ask at once.
         sleep(rest.mul_f64(0.8 + 0.4 * fastrand::f64())).await;
-        api.console.0.lock().await.within(LEAST_REST / 2, &api).await;
+        api.console.0.lock().await.within(FRESH_FOR, &api).await;
     }
 }
 

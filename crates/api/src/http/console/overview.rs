@@ -65,7 +65,7 @@ impl Timing {
         self.0.quantile(quantile).map(|bound| bound.as_micros() as f64 / 1e3)
     }
 
-    fn add(&mut self, now: &Histogram, before: &Histogram) {
+    pub fn add(&mut self, now: &Histogram, before: &Histogram) {
         self.0.merge(&now.since(before));
     }
 }

@@ -31,6 +31,8 @@ pub struct Trail {
     slowest: Option<GroupId>,
     last: Option<GroupId>,
     is_silent: bool,
+    /// The last shard to say that the present attempt is in line, which it does long before it says for what.
+    in_line_at: Option<GroupId>,
     attempts: u8,
     /// When it had its timestamp's batch, if it then waited for its parcel.
     stamped: Moment,
@@ -43,6 +45,10 @@ struct Extras {
     wait: Option<(GroupId, Wait)>,
     /// Whether that was in the present attempt.
     is_waiting: bool,
+    /// Whether its shard has replied since.
+    is_over: bool,
+    /// Another shard that was slow too.
+    also_slow: Option<GroupId>,
     blamed: Option<Blamed>,
 }
 
@@ -52,6 +58,7 @@ impl Trail {
             (self.started, self.heard) = (now, now);
         }
         (self.attempts, self.stamped) = (self.attempts.saturating_add(1), Moment(0));
+        self.in_line_at = None;
         if let Some(extras) = &mut self.extras {
             (extras.is_waiting, extras.blamed) = (false, None);
         }
@@ -59,10 +66,41 @@ impl Trail {
 
     pub fn note_reply(&mut self, shard: GroupId, now: Moment) {
         let waited_us = micros(mem::replace(&mut self.heard, now), now);
-        if waited_us >= self.longest_us {
+        let is_longest = waited_us >= self.longest_us;
+        if is_longest {
             (self.longest_us, self.slowest) = (waited_us, Some(shard));
         }
         self.last = Some(shard);
+        let Some(extras) = &mut self.extras else { return };
+        if extras.wait.as_ref().is_some_and(|it| it.0 == shard) {
+            extras.is_over = true;
+        } else if is_longest && extras.is_over {
+            extras.wait = None;
+        } else if u128::from(waited_us) >= SLOW.as_micros() {
+            extras.also_slow = Some(shard);
+        }
+    }
+
+    pub fn note_in_line(&mut self, shard: GroupId) {
+        self.in_line_at = Some(shard);
+    }
+
+    fn note_wait(&mut self, shard: GroupId, wait: Wait) {
+        let extras = self.extras.get_or_insert_default();
+        (extras.wait, extras.is_waiting, extras.is_over) = (Some((shard, wait)), true, false);
+    }
+
+    fn has_heard_why(&self, shard: GroupId) -> bool {
+        let extras = self.extras.as_ref().filter(|it| it.is_waiting);
+        extras.and_then(|it| it.wait.as_ref()).is_some_and(|it| it.0 == shard)
+    }
+
+    /// Beside a wait, only a shard that was slow in its own right is worth naming.
+    fn slowest(&self) -> Option<GroupId> {
+        match self.extras.as_deref().filter(|_| !self.is_silent) {
+            Some(Extras { wait: Some((shard, _)), also_slow, .. }) => also_slow.or(Some(*shard)),
+            _ => self.slowest,
+        }
     }
 
     pub fn note_wait_for_parcel(&mut self, now: Moment) {
@@ -194,7 +232,7 @@ impl Sketch {
             began_ms: clock.unix_ms.saturating_sub((clock.now - arrived).as_millis() as u64),
             steps_us: std::array::from_fn(|it| micros(moments[it], moments[it + 1])),
             attempts: trail.attempts,
-            slowest: trail.slowest,
+            slowest: trail.slowest(),
             is_silent: trail.is_silent,
             wait: trail.extras.and_then(|it| it.wait).map(Box::new),
             late: members.iter().enumerate().filter(is_late).map(|it| *it.1).collect(),
@@ -208,12 +246,10 @@ impl DecisionLeader {
     pub(super) fn handle_hindrance(&mut self, sequence: u64, shard: GroupId, what: Hindrance) {
         let attempt = self.attempts.get_mut(sequence).filter(|_| what.is_plausible());
         let Some(attempt) = attempt.filter(|it| it.awaited_from(shard).is_some()) else { return };
-        let extras = attempt.trail.extras.get_or_insert_default();
         match what {
-            Hindrance::Waits(wait) => {
-                (extras.wait, extras.is_waiting) = (Some((shard, wait)), true)
-            }
+            Hindrance::Waits(wait) => attempt.trail.note_wait(shard, wait),
             Hindrance::Fails(reason, op, names) => {
+                let extras = attempt.trail.extras.get_or_insert_default();
                 extras.blamed = Some(Blamed { reason, op, shard, names: Some(names) });
             }
         }
@@ -237,7 +273,13 @@ impl DecisionLeader {
         if matches!(why.0, Reason::Unavailable | Reason::Cancelled) && !has_all_votes {
             let shards = attempt.plan.branches.iter().map(|it| it.shard);
             let leaderless = shards.filter(|&it| cx.shared.directory.leader_of(it).is_none());
-            if let Some(shard) = attempt.awaited_shards().chain(leaderless).next() {
+            // One that has said nothing goes before one that has put the branch in line.
+            let has_spoken =
+                |&it: &GroupId| trail.in_line_at == Some(it) || trail.has_heard_why(it);
+            if let Some(shard) = attempt.awaited_shards().chain(leaderless).min_by_key(has_spoken) {
+                if trail.in_line_at == Some(shard) && !trail.has_heard_why(shard) {
+                    trail.note_wait(shard, Wait::Key(None, None, 0));
+                }
                 (trail.heard, trail.slowest, trail.is_silent) = (cx.now, Some(shard), true);
             }
         }

@@ -143,6 +143,7 @@ impl DecisionLeader {
         let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
         self.load.note_waiting_for_a_key(&mut pending.charge);
         if let Some(Awaited { at, .. }) = attempt.awaited_from(shard) {
+            attempt.trail.note_in_line(shard);
             attempt.report_contention(at, &Reply::Queued, &mut self.contention);
             // Its request then goes again, which asks whether the queue has moved.
             if let Some(patience) = attempt.patience() {

@@ -1,6 +1,6 @@
 # Two mirrors behind a pooler could apply a transfer twice
 
-**Found by.** An independent check of the clients, by reading. It was not staged with a real pooler.
+**Found by.** An independent check of the clients, by reading. Another then staged it behind pgbouncer on release 0.4, where the mirror had 2,200 for 2,000. Its script passes now, though pgbouncer 1.18 still ends a mirror over a prepared statement, since it does not track those.
 
 **Cause.** Only an advisory lock of the session kept a second mirror out, and the cursor was moved without a look at its old value. A pooler in transaction mode can give both mirrors the one session that has the lock.
 
