@@ -3096,7 +3096,7 @@ type Answer_StoreScan struct {
 }
 
 type Answer_Resume struct {
-	// A `balance_before` has more entries to go through. Send it again with this, at any snapshot.
+	// A `balance_before` has more entries to go through. Send it again with this, at the same or a later snapshot.
 	Resume string `protobuf:"bytes,9,opt,name=resume,proto3,oneof"`
 }
 
@@ -4195,6 +4195,7 @@ type Leaders struct {
 	Nodes []int32 `protobuf:"zigzag32,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	// For each decision group, where its leader is. An id belongs to the group at position
 	// XXH3-64(id) mod the length of this list, so a client can route commits without the cluster file.
+	// One that is dated before the last groups were added belongs to an earlier group, and is passed on.
 	DecisionGroups []Leaders_Place `protobuf:"varint,2,rep,packed,name=decision_groups,json=decisionGroups,proto3,enum=ledgerline.v1.Leaders_Place" json:"decision_groups,omitempty"`
 	// How many decision groups the load needs. Commits cost less and end sooner if new ids are drawn
 	// for the first so many groups that have a healthy leader. Where coordinators differ, take the
@@ -4422,7 +4423,7 @@ func (x *Rejection) GetProblem() string {
 type Cluster struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster file, in TOML. An id is decided by decision group number
-	// XXH3-64(id) mod the number of groups.
+	// XXH3-64(id) mod the number of groups that took ids at its date.
 	File string `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// The nodes, stores and groups as they are now, in the JSON of GET /v1/layout. The file has
 	// those that the cluster began with.

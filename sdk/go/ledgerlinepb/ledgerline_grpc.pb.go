@@ -40,9 +40,10 @@ const (
 //
 // Every coordinator takes every call, on the same port as HTTP.
 //
-// A unary call that is rejected has changed nothing. It fails with INVALID_ARGUMENT, with
-// ALREADY_EXISTS for a reused id, or with OUT_OF_RANGE for an expired id or snapshot; the message
-// starts with the field at fault. Any other failure says nothing about a transaction's outcome.
+// A unary call that is rejected has changed no data. It fails with INVALID_ARGUMENT, UNAUTHENTICATED,
+// PERMISSION_DENIED or UNIMPLEMENTED, with ALREADY_EXISTS for a reused id, or with OUT_OF_RANGE for an
+// expired id or snapshot. An expired snapshot uses up the commit's id. The message starts with the
+// field at fault. Any other failure says nothing about a transaction's outcome.
 //
 // A request with a field that the server does not know is rejected, and so is a compressed one.
 type LedgerlineClient interface {
@@ -56,7 +57,7 @@ type LedgerlineClient interface {
 	Resolve(ctx context.Context, in *IdRequest, opts ...grpc.CallOption) (*Outcome, error)
 	// The calls above, many to a message. Each gets one reply, in any order.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Calls, Replies], error)
-	// What a client needs in order to send each call straight to its leader. Any node answers.
+	// What a client needs in order to send each call straight to its leader. Any coordinator answers.
 	Describe(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Cluster, error)
 	// The committed transactions, in order, for as long as the caller listens. A page comes about every
 	// second even if it is empty. OUT_OF_RANGE means that those after the cursor are no longer kept.
@@ -159,9 +160,10 @@ type Ledgerline_ChangesClient = grpc.ServerStreamingClient[ChangePage]
 //
 // Every coordinator takes every call, on the same port as HTTP.
 //
-// A unary call that is rejected has changed nothing. It fails with INVALID_ARGUMENT, with
-// ALREADY_EXISTS for a reused id, or with OUT_OF_RANGE for an expired id or snapshot; the message
-// starts with the field at fault. Any other failure says nothing about a transaction's outcome.
+// A unary call that is rejected has changed no data. It fails with INVALID_ARGUMENT, UNAUTHENTICATED,
+// PERMISSION_DENIED or UNIMPLEMENTED, with ALREADY_EXISTS for a reused id, or with OUT_OF_RANGE for an
+// expired id or snapshot. An expired snapshot uses up the commit's id. The message starts with the
+// field at fault. Any other failure says nothing about a transaction's outcome.
 //
 // A request with a field that the server does not know is rejected, and so is a compressed one.
 type LedgerlineServer interface {
@@ -175,7 +177,7 @@ type LedgerlineServer interface {
 	Resolve(context.Context, *IdRequest) (*Outcome, error)
 	// The calls above, many to a message. Each gets one reply, in any order.
 	Stream(grpc.BidiStreamingServer[Calls, Replies]) error
-	// What a client needs in order to send each call straight to its leader. Any node answers.
+	// What a client needs in order to send each call straight to its leader. Any coordinator answers.
 	Describe(context.Context, *Empty) (*Cluster, error)
 	// The committed transactions, in order, for as long as the caller listens. A page comes about every
 	// second even if it is empty. OUT_OF_RANGE means that those after the cursor are no longer kept.
