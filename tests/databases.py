@@ -3,6 +3,7 @@
 import glob
 import os
 import shutil
+import signal
 import socket
 import ssl
 import subprocess
@@ -53,6 +54,23 @@ class Database:
     def crash(self):
         self.command("pg_ctl", "-m", "immediate", "stop", check=False)
 
+    @contextmanager
+    def hung(self):
+        """Its kernel goes on answering."""
+        first = (self.directory / "data/postmaster.pid").read_text().split()[0]
+
+        def tell(number):
+            os.kill(int(first), number)
+            for pid in Path(f"/proc/{first}/task/{first}/children").read_text().split():
+                with suppress(ProcessLookupError):
+                    os.kill(int(pid), number)
+
+        tell(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            tell(signal.SIGCONT)
+
     def run(self, statement, *parameters):
         """Returns the first column."""
         with connect(self.dsn) as connection:
@@ -76,7 +94,7 @@ class Database:
 
 
 @contextmanager
-def database(primary=None, **settings):
+def database(primary=None, encoding="UTF8", **settings):
     """With `primary`, this is a standby of that."""
     with tempfile.TemporaryDirectory() as directory:
         if USER:
@@ -85,7 +103,7 @@ def database(primary=None, **settings):
         if primary:
             it.command("pg_basebackup", "-d", primary.dsn, "-R", "-c", "fast", "--no-sync")
         else:
-            it.command("initdb", *"-U test -A trust -E UTF8 --no-locale --no-sync".split())
+            it.command("initdb", *f"-U test -A trust -E {encoding} --no-locale --no-sync".split())
         try:
             it.start()
             yield it

@@ -485,3 +485,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [sparse-copy-leaves-no-ballast](sparse-copy-leaves-no-ballast.md): A sparse copy of a data directory left no ballast
 - [standard-trace-variables-are-misread](standard-trace-variables-are-misread.md): Standard `OTEL_` variables were misread
 - [statements-second-page-has-todays-balance](statements-second-page-has-todays-balance.md): A past statement's second page showed today's balance
+- [waiting-buyers-shut-the-resolver-out](waiting-buyers-shut-the-resolver-out.md): Buyers who waited for a prepared row shut the resolver out
+- [resolver-ends-or-hangs](resolver-ends-or-hangs.md): The resolver ended, or hung, over things that PostgreSQL may do
+- [resolver-deletes-ids-too-soon](resolver-deletes-ids-too-soon.md): With a long retention, a resolver deleted ids that a resend needed
+- [resolver-forgets-the-other-coordinators](resolver-forgets-the-other-coordinators.md): Sales with SQL, and the resolver, forgot the coordinators that their client had learnt
+- [wrong-clock-leaves-sql-locked](wrong-clock-leaves-sql-locked.md): A sale from a machine with a wrong clock kept its locks for hours, or for good

@@ -13,6 +13,8 @@ from harness import BINARY, PATIENCE, dev, eventually, seats, tool
 from ledgerline import Aborted, Client
 from ledgerline._ids import _new_id_at
 from steps import add
+from test_coordinators import listens
+from test_restores import slow_cluster
 
 WAITING_FOR_A_STANDBY = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
 
@@ -93,6 +95,50 @@ def test_a_resend_settles_what_a_dead_caller_prepared(cluster, driver, shop, aud
     shop.abandon(cluster, "", id)
     assert finish(sell(driver, shop, name, id=id))["reason"] == "cancelled"
     assert totals(auditor, shop, name) == (0, 0, 0)
+
+
+def test_a_sale_ends_what_is_overdue_while_no_resolver_can_connect(
+    cluster, driver, shop, auditor, name
+):
+    sold, unsent = driver.new_id(), driver.new_id()
+    for id in (sold, unsent):
+        shop.abandon(cluster, "", id)
+    auditor.commit(seats.add(name, "sold", 1), id=sold)
+    shop.abandon(cluster, "another", driver.new_id())
+    no_resolver = "SELECT pg_try_advisory_xact_lock(hashtext('ledgerline resolver'))"
+    eventually("the resolver's session to end", lambda: shop.run(no_resolver) == [True])
+    assert finish(sell(driver, shop, name))["outcome"] == "committed"
+    assert totals(auditor, shop, name) == (2, 2, 1)
+    assert sold in shop.run("SELECT * FROM orders")
+
+
+@pytest.fixture(scope="module", params=[("-8h", 1), ("+8h", 2), ("+48h", 0)], ids=str)
+def other_times(request, tmp_path_factory):
+    """A cluster whose clocks differ so from the clients', and how many of two sales it takes."""
+    by, sales = request.param
+    with slow_cluster(tmp_path_factory.mktemp("time") / "cluster", by=by) as cluster:
+        yield cluster, sales
+
+
+def test_a_machine_whose_clock_is_wrong_locks_nothing(language, other_times, shop, name):
+    cluster, sales = other_times
+    with driving(language, cluster) as driver:
+        new = finish(sell(driver, shop, name))["outcome"]
+        saved = finish(sell(driver, shop, name, id=driver.new_id()))["outcome"]
+    assert (shop.run("SELECT count(*) FROM orders"), shop.prepared()) == ([sales], [])
+    assert new == ("committed" if sales else "rejected")
+    assert (saved == "committed") == (sales == 2)
+
+
+def test_a_first_sale_may_come_after_the_given_coordinator_has_gone(language, shop, name, tmp_path):
+    with dev(tmp_path / "cluster", "--shape", "coordinators=6,groups=1") as cluster:
+        given = cluster.nodes["coordinator-5"]["http"]
+        with driving(language, cluster, URLS=given) as driver:
+            driver.read()
+            subprocess.run([BINARY, "host", "remove", "coordinator-5"], env=cluster.env, check=True)
+            eventually("its exit", lambda: not listens(given))
+            driver.read()
+            assert finish(sell(driver, shop, name))["outcome"] == "committed"
 
 
 @pytest.mark.parametrize("sql", ["SELECT 1 / 0", "ROLLBACK; BEGIN|raw"])

@@ -16,21 +16,21 @@ LANGUAGES = [it for it in COMMANDS if shutil.which(BUILD_TOOLS.get(it, "sh"))]
 SALE = add("gala", "sold", 1)
 
 
-def slow_clock():
+def slow_clock(by):
     tool("faketime")
     return {
         "LD_PRELOAD": "/usr/$LIB/faketime/libfaketimeMT.so.1",
-        "FAKETIME": "-1h",
+        "FAKETIME": by,
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
         "FAKETIME_FORCE_MONOTONIC_FIX": "0",
     }
 
 
 @contextmanager
-def slow_cluster(*arguments):
+def slow_cluster(*arguments, by="-1h"):
     """Go reads the clock past the C library. So the clients' is right, and the nodes' is behind."""
     with ExitStack() as stack:
-        with mock.patch.dict(os.environ, slow_clock()):
+        with mock.patch.dict(os.environ, slow_clock(by)):
             cluster = stack.enter_context(dev(*arguments))
         cluster.env = {name: it for name, it in cluster.env.items() if "FAKETIME" not in name}
         del cluster.env["LD_PRELOAD"]

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -23,7 +22,6 @@ import (
 type Client struct {
 	dispatcher *dispatcher
 	timeout    time.Duration
-	given      []endpoint
 }
 
 // New returns a client, which connects in the background. It fails only for a bad [Config].
@@ -35,7 +33,7 @@ func New(config Config) (*Client, error) {
 	if config.Timeout <= 0 {
 		config.Timeout = defaultTimeout
 	}
-	return &Client{startDispatcher(endpoints), config.Timeout, slices.Clone(endpoints)}, nil
+	return &Client{startDispatcher(endpoints, nil), config.Timeout}, nil
 }
 
 // Close closes the connections. Calls that are under way end as if they had timed out.

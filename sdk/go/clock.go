@@ -21,6 +21,8 @@ type clock struct {
 	reading atomic.Pointer[reading]
 	// isHopeless says that NewID has waited in vain since the last reading.
 	isHopeless atomic.Bool
+	// takesAnyLead is for sales with SQL. Under an id that the cluster refuses, their locks stay.
+	takesAnyLead bool
 }
 
 type reading struct {
@@ -34,7 +36,7 @@ func (c *clock) hear(latestMs uint64, asked, now time.Time) {
 	if latestMs != 0 {
 		lead = max(0, now.Sub(time.UnixMilli(int64(latestMs)))-now.Sub(asked))
 	}
-	if lead > mostLead {
+	if lead > mostLead && !c.takesAnyLead {
 		lead = 0
 	}
 	c.reading.Store(&reading{now, lead})

@@ -52,11 +52,25 @@ func (d *dispatcher) learn(teller *link, told *pb.Coordinators) {
 			d.addLink(sibling)
 		}
 	}
-	hasLostGiven := slices.ContainsFunc(d.links, func(l *link) bool { return !slices.Contains(addresses, l.address) })
+	d.chooseStandbys()
+	d.routes.Store(chooseRoutes(d.links))
+}
+
+func (d *dispatcher) chooseStandbys() {
+	hasLostGiven := slices.ContainsFunc(d.links, func(l *link) bool { return !slices.Contains(d.told.GetAddresses(), l.address) })
 	for _, l := range d.links {
 		l.isStandby = l.learntFrom != nil && !hasLostGiven
 	}
-	d.routes.Store(chooseRoutes(d.links))
+}
+
+// known returns every coordinator that there is a link to, and what the cluster last told of them.
+func (d *dispatcher) known() (endpoints []endpoint, told *pb.Coordinators) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, l := range d.links {
+		endpoints = append(endpoints, l.endpoint)
+	}
+	return endpoints, d.told
 }
 
 func inService(links []*link) []*link {

@@ -44,15 +44,18 @@ type dispatcher struct {
 	isClosed bool
 }
 
-func startDispatcher(endpoints []endpoint) *dispatcher {
+// startDispatcher is given what its parent was told if it is for a bound client, and otherwise nil.
+func startDispatcher(endpoints []endpoint, told *pb.Coordinators) *dispatcher {
 	ctx, stop := context.WithCancel(context.Background())
-	d := &dispatcher{lifetime: ctx, stop: stop, calls: map[uint64]*call{}}
+	d := &dispatcher{lifetime: ctx, stop: stop, calls: map[uint64]*call{}, told: told}
+	d.clock.takesAnyLead = told != nil
 	d.routes.Store(&routes{})
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, given := range endpoints {
-		d.addLink(given)
+	for _, it := range endpoints {
+		d.addLink(it)
 	}
+	d.chooseStandbys()
 	d.running.Go(func() {
 		for sleep(ctx, sweepInterval) {
 			d.sweep()

@@ -6,7 +6,7 @@ use ledgerline_proto::{EXPECTED_CLUSTER, pb};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-/// Its value changes whenever [`Coordinators`] does.
+/// Its value changes whenever the layout in [`Coordinators`] does.
 pub const LAYOUT_HEADER: HeaderName = HeaderName::from_static("ledgerline-layout");
 
 #[derive(Serialize, ToSchema)]
@@ -20,6 +20,8 @@ pub struct Coordinators {
     addresses: Vec<String>,
     /// In PEM, those that have issued the certificates of added hosts.
     authorities: String,
+    /// For how long this coordinator keeps outcomes.
+    outcomes_s: u64,
 }
 
 impl Coordinators {
@@ -30,12 +32,13 @@ impl Coordinators {
             version: topology.version(),
             addresses: addresses.collect(),
             authorities: topology.with_added_authorities(String::new()),
+            outcomes_s: topology.file().retention.outcomes_s,
         }
     }
 }
 
 impl From<Coordinators> for pb::Coordinators {
-    fn from(Coordinators { cluster, version, addresses, authorities }: Coordinators) -> Self {
+    fn from(Coordinators { cluster, version, addresses, authorities, .. }: Coordinators) -> Self {
         let addresses = addresses.into_iter().map(Into::into).collect();
         Self {
             cluster: cluster.into(),

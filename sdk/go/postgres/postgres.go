@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/uuid"
@@ -25,10 +26,16 @@ const finishWithin = 5 * time.Second
 // The cluster neither commits nor cancels an id that is three hours ahead, so its locks would stay.
 const mostAhead = 2 * time.Hour
 
+// Nor one that has expired, as a slow clock's have. So a new id is looked up too, unless one that is
+// at most this much older has passed.
+const trusted = time.Minute
+
 // A Client is safe for concurrent use. It keeps to the cluster that it first reached.
 type Client struct {
 	bound  *ledgerline.Client
 	prefix string
+	// passedMs is the date of the last new id that was looked up.
+	passedMs atomic.Int64
 }
 
 // A Body runs your SQL in the open transaction, and returns the operations. It must use only the
@@ -58,7 +65,7 @@ func New(ctx context.Context, client *ledgerline.Client, app string) (*Client, e
 	if err != nil {
 		return nil, err
 	}
-	return &Client{bound, fmt.Sprintf("ledgerline:%s:%s:", cluster, app)}, nil
+	return &Client{bound: bound, prefix: fmt.Sprintf("ledgerline:%s:%s:", cluster, app)}, nil
 }
 
 // Close closes its connections to Ledgerline.
@@ -75,6 +82,9 @@ func (c *Client) Transact(ctx context.Context, conn *pgx.Conn, options Options, 
 	}
 	if id == uuid.Nil {
 		id = c.bound.NewID()
+		if err := c.checkNew(ctx, id); err != nil {
+			return ledgerline.Committed{}, err
+		}
 	} else {
 		committed, err := c.bound.Lookup(ctx, id)
 		if unknown, ok := errors.AsType[*ledgerline.UnknownError](err); !ok || unknown.Refusal != nil {
@@ -84,12 +94,38 @@ func (c *Client) Transact(ctx context.Context, conn *pgx.Conn, options Options, 
 			return ledgerline.Committed{}, errors.New("ledgerline: the id is dated hours ahead of the cluster")
 		}
 	}
+	c.standIn(ctx, conn)
 	ops, maySend, err := prepare(ctx, conn, id, c.prefix+id.String(), body)
 	if err != nil {
 		return ledgerline.Committed{}, err
 	}
 	committed, err := c.decide(ctx, id, ops, maySend)
 	return c.conclude(ctx, finisher, id, committed, err)
+}
+
+// While no resolver is connected, standIn waits for what is prepared, and ends it once it is overdue.
+// Callers that waited for its rows instead could take every connection, and shut resolvers out.
+func (c *Client) standIn(ctx context.Context, conn *pgx.Conn) {
+	for id := range awaitUnattended(ctx, conn, c.prefix) {
+		_, err := c.bound.Resolve(ctx, id)
+		if _, isAborted := errors.AsType[*ledgerline.AbortedError](err); isAborted {
+			_, _ = finish(ctx, conn, c.prefix+id.String(), "ROLLBACK")
+		} else if err == nil {
+			_, _ = finish(ctx, conn, c.prefix+id.String(), "COMMIT")
+		}
+	}
+}
+
+func (c *Client) checkNew(ctx context.Context, id uuid.UUID) error {
+	if since := dateOf(id).Sub(time.UnixMilli(c.passedMs.Load())); since >= 0 && since < trusted {
+		return nil
+	}
+	_, err := c.bound.Lookup(ctx, id)
+	if unknown, ok := errors.AsType[*ledgerline.UnknownError](err); ok && unknown.Refusal != nil {
+		return unknown.Refusal
+	}
+	c.passedMs.Store(dateOf(id).UnixMilli())
+	return nil
 }
 
 func dateOf(id uuid.UUID) time.Time {

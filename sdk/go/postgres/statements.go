@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/google/uuid"
@@ -36,6 +38,12 @@ SELECT set_config('synchronous_commit', 'on', true)
 WHERE current_setting('synchronous_commit') <> 'remote_apply';
 SET LOCAL client_min_messages = warning;
 PREPARE TRANSACTION `
+	// Each resolver holds that lock, shared, while it is connected. An application has two seconds
+	// to commit by itself.
+	unattended = `SELECT right(gid, 36), abs(extract(epoch FROM clock_timestamp() - prepared)) > 2
+FROM pg_prepared_xacts WHERE (SELECT pg_try_advisory_xact_lock(hashtext('ledgerline resolver')))
+AND database = current_database() AND right(gid, 36) ~ '^[-0-9a-f]+$' AND left(gid, -36) = `
+	pause = "SELECT pg_sleep(0.005)"
 	// For another session that is ending the same prepared transaction.
 	busyTries = 200
 
@@ -111,8 +119,34 @@ func finish(ctx context.Context, conn *pgx.Conn, gid, verb string) (bool, error)
 		} else if code(err) != objectIsBusy || tries == busyTries {
 			return err == nil, err
 		}
-		_, _ = conn.Exec(ctx, "SELECT pg_sleep(0.005)")
+		_, _ = conn.Exec(ctx, pause)
 	}
+}
+
+// awaitUnattended waits until each transaction that it first finds has ended or is overdue.
+func awaitUnattended(ctx context.Context, conn *pgx.Conn, prefix string) map[uuid.UUID]bool {
+	awaited := findUnattended(ctx, conn, prefix)
+	for slices.Contains(slices.Collect(maps.Values(awaited)), false) {
+		_, _ = conn.Exec(ctx, pause)
+		found := findUnattended(ctx, conn, prefix)
+		maps.DeleteFunc(found, func(id uuid.UUID, _ bool) bool { _, isAwaited := awaited[id]; return !isAwaited })
+		awaited = found
+	}
+	return awaited
+}
+
+// findUnattended says of each id that is prepared whether it is overdue, unless a resolver is connected.
+func findUnattended(ctx context.Context, conn *pgx.Conn, prefix string) map[uuid.UUID]bool {
+	found := map[uuid.UUID]bool{}
+	results, _ := conn.PgConn().Exec(ctx, unattended+literal(prefix)).ReadAll()
+	for _, result := range results {
+		for _, row := range result.Rows {
+			if id, err := uuid.ParseBytes(row[0]); err == nil {
+				found[id] = string(row[1]) == "t"
+			}
+		}
+	}
+	return found
 }
 
 func hasRow(ctx context.Context, conn *pgx.Conn, id uuid.UUID) (bool, error) {

@@ -16,6 +16,7 @@ from typing import Any
 import psycopg
 
 from ledgerline import Client, Documents, Json, Kv, Ledger, Unavailable, dumps, loads
+from ledgerline.postgres import connect
 
 Connection = psycopg.Connection[Any]
 STORES: list[Kv | Ledger | Documents] = [Kv("seats"), Ledger("payments"), Documents("orders")]
@@ -185,6 +186,5 @@ def mirror(db: Connection, client: Client) -> None:
 
 
 if __name__ == "__main__":
-    connection = psycopg.connect(sys.argv[1], autocommit=True, client_encoding="utf8")
-    with connection, Client() as ledgerline:
+    with connect(sys.argv[1], "ledgerline mirror") as connection, Client() as ledgerline:
         mirror(connection, ledgerline)

@@ -10,14 +10,14 @@ from collections.abc import Generator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import datetime, timezone
-from typing import Any, Generic, TypeAlias, TypeVar
+from typing import Any, Generic, TypeAlias, TypeVar, cast
 from urllib.parse import quote, urlencode
 
 from . import _tracing
 from ._batches import MOST_READS_EACH
 from ._changes import Changes, change_from
 from ._clock import CLOCK_HEADER, DATE_HEADER, Clock
-from ._coordinators import LAYOUT_HEADER, Coordinators, ask_for_coordinators
+from ._coordinators import COORDINATORS_PATH, LAYOUT_HEADER, Coordinators, ask_for_coordinators
 from ._ids import DECIDING_HEADER, date_ms_of, is_same_id, new_id_among
 from ._json import Json, encode
 from ._lookout import Lookout
@@ -180,6 +180,8 @@ class Exchange:
             return body.keys() <= {"snapshot"}
         if "results" in body:
             return self.id is None and len(body["results"]) == self.results
+        if "addresses" in body:
+            return self.path.startswith(COORDINATORS_PATH)
         if "through" in body:
             return self.path.startswith(CHANGES_PATH)
         if "timestamp" in body:
@@ -236,7 +238,20 @@ class Cluster:
         return self._first_name
 
     def bound_to(self, cluster: str, app: str) -> "Cluster":
-        return Cluster(self.coordinators.bound_to(cluster, app), self.timeout)
+        bound = Cluster(self.coordinators.bound_to(cluster, app), self.timeout)
+        bound._clock = Clock(takes_any_lead=True)
+        return bound
+
+    def learn_from(self, parent: "Cluster") -> None:
+        self.coordinators.learn_from(parent.coordinators)
+        self._count_coordinators()
+
+    def retention_s(self) -> Call[int | None]:
+        """For how long outcomes are kept. A coordinator of 0.4 does not say."""
+        exchange = yield from self._exchange("GET", f"{COORDINATORS_PATH}?", None, None)
+        if exchange.status != 200:
+            raise exchange.rejection() or Unavailable(exchange.failure)
+        return cast(int | None, exchange.body.get("outcomes_s"))
 
     def awaits_date(self) -> bool:
         return not (self._clock.is_checked() or self._is_date_hopeless)

@@ -23,7 +23,9 @@ PROMPT_S = 1.0
 class Clock:
     _all: "weakref.WeakValueDictionary[int, Clock]" = weakref.WeakValueDictionary()
 
-    def __init__(self) -> None:
+    def __init__(self, takes_any_lead: bool = False) -> None:
+        """A sale with SQL asks for that. Under an id that the cluster refuses, its locks stay."""
+        self._most_lead_s = math.inf if takes_any_lead else MOST_LEAD_S
         # The wall clock less the steady one when a coordinator last answered, and the lead then.
         self._reading = math.nan, 0.0
 
@@ -38,7 +40,7 @@ class Clock:
         lead = self._lead()
         if told.isdecimal() and (lead is None or steady - asked < PROMPT_S):
             lead = max(0, wall - (steady - asked) - int(told) / 1000)
-        self._reading = wall - steady, lead if lead and lead <= MOST_LEAD_S else 0
+        self._reading = wall - steady, lead if lead and lead <= self._most_lead_s else 0
         Clock._all.setdefault(id(self), self)
 
     def is_checked(self) -> bool:

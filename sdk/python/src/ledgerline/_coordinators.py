@@ -78,6 +78,16 @@ class Coordinators:
         bound._know_only_the_given()
         return bound
 
+    def learn_from(self, parent: "Coordinators") -> None:
+        """For a bound copy, which may lie unused while every coordinator is replaced."""
+        headers = self._options["headers"]
+        if parent.cluster == headers["Expected-Cluster"] and parent._version > self._version:
+            self._learnt_options = parent._learnt_options | {"headers": headers}
+            self._answered = self._answered | parent._answered
+            self._listed, self._removed = parent._listed, parent._removed
+            self.urls, self.standby = parent.urls, parent.standby
+            self.cluster, self._version = parent.cluster, parent._version
+
     def http_options(self, url: str) -> dict[str, Any]:
         return self._options if url in self.given else self._learnt_options
 

@@ -59,6 +59,7 @@ class Client:
             bound = copy.copy(self)
             bound._use(self._cluster.bound_to(cluster, app))
             self._bound.setdefault((cluster, app), bound)
+        self._bound[cluster, app]._cluster.learn_from(self._cluster)
         return self._bound[cluster, app]
 
     def new_id(self) -> str:

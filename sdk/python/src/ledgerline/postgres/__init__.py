@@ -15,9 +15,10 @@ from .._async import AsyncClient
 from .._outcomes import Committed
 from .._stores import Op
 from .._sync import Client
+from ._connecting import connect
 from ._protocol import Lost, Pending, Steps, complete, transaction
 
-__all__ = ["Lost", "Pending", "transact", "transact_async"]
+__all__ = ["Lost", "Pending", "connect", "transact", "transact_async"]
 
 
 def transact(

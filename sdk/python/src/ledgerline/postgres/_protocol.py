@@ -9,13 +9,14 @@ import uuid
 from collections.abc import Callable, Generator, Sequence
 from contextlib import suppress
 from typing import Any, TypeAlias, TypeVar, cast
+from weakref import WeakKeyDictionary
 
 import psycopg
 from psycopg import errors, sql
 from psycopg.pq import TransactionStatus
 
 from .._async import AsyncClient
-from .._calls import ID_REUSED
+from .._calls import EXPIRED, ID_REUSED
 from .._ids import date_ms_of
 from .._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unresolvable
 from .._stores import Op
@@ -47,10 +48,24 @@ SELECT set_config('synchronous_commit', 'on', true)
 WHERE current_setting('synchronous_commit') <> 'remote_apply';
 SET LOCAL client_min_messages = warning;
 PREPARE TRANSACTION {}"""
+# An application has so long to commit by itself.
+GRACE_S = 2
+# Each resolver holds this advisory lock, shared, while it is connected.
+RESOLVERS_LOCK = "hashtext('ledgerline resolver')"
+UNATTENDED = f"""SELECT right(gid, 36),
+abs(extract(epoch FROM clock_timestamp() - prepared)) > {GRACE_S}
+FROM pg_prepared_xacts WHERE (SELECT pg_try_advisory_xact_lock({RESOLVERS_LOCK}))
+AND database = current_database() AND right(gid, 36) ~ '^[-0-9a-f]+$' AND left(gid, -36) = {{}}"""
 # For another session that is ending the same prepared transaction.
 BUSY_TRIES = 200
+PAUSE = "SELECT pg_sleep(0.005)"
 # The cluster neither commits nor cancels an id that is three hours ahead, so its locks would stay.
 MOST_AHEAD_MS = 2 * 3_600_000
+# Nor one that has expired, as a slow clock's have. So a new id is looked up too, unless one that is
+# at most this much older has passed.
+TRUSTED_MS = 60_000
+SLOW_CLOCK = "id: has expired as it was made, so this machine's clock is far behind"
+_passed_ms: "WeakKeyDictionary[AnyClient, int]" = WeakKeyDictionary()
 
 
 class Pending(Exception):
@@ -106,7 +121,7 @@ def transaction(
     # No resolver could end what was prepared under a wrong name.
     yield client._run(client._cluster.first_name())
     is_saved = id is not None
-    id = str(uuid.UUID(id)) if id is not None else client.new_id()
+    id = str(uuid.UUID(id)) if id is not None else (yield from _new_id(client))
     gid = f"ledgerline:{cluster}:{app}:{id}"
     modes = [(it, it.autocommit) for it in connections]
     try:
@@ -119,12 +134,26 @@ def transaction(
             and date_ms_of(id) > date_ms_of(client.new_id()) + MOST_AHEAD_MS
         ):
             raise Rejected(400, "id: is dated hours ahead of the cluster", "id")
+        if not earlier:
+            yield from _stand_in(client, connections[0], gid.removesuffix(id))
         outcome = earlier or (yield from _decide(client, connections[0], body, id, gid))
         return (yield from _conclude(connections[1], gid, outcome))
     finally:
         for connection, autocommit in modes:
             with suppress(psycopg.Error):
                 yield connection.set_autocommit(autocommit)
+
+
+def _new_id(client: AnyClient) -> Steps[str]:
+    id = client.new_id()
+    if not 0 <= date_ms_of(id) - _passed_ms.get(client, -TRUSTED_MS) < TRUSTED_MS:
+        try:
+            yield from _look_up(client, id)
+        except Unresolvable as refusal:
+            why = SLOW_CLOCK if refusal.status == EXPIRED else refusal.detail
+            raise Rejected(refusal.status, why, "id") from None
+        _passed_ms[client] = date_ms_of(id)
+    return id
 
 
 def _look_up(client: AnyClient, id: str) -> Steps[Committed | Aborted | None]:
@@ -136,6 +165,35 @@ def _look_up(client: AnyClient, id: str) -> Steps[Committed | Aborted | None]:
         raise
     except OutcomeUnknown:
         return None
+
+
+def _stand_in(client: AnyClient, connection: AnyConnection, prefix: str) -> Steps[None]:
+    """While no resolver is connected, waits for what is prepared, and ends it once it is overdue.
+
+    Callers that waited for its rows instead could take every connection, and shut resolvers out.
+    """
+    awaited = yield from _unattended(connection, prefix)
+    while not all(awaited.values()):
+        yield connection.execute(PAUSE, prepare=False)
+        found = yield from _unattended(connection, prefix)
+        awaited = {id: found[id] for id in awaited if id in found}
+    for id in awaited:
+        # This sale may have no need of its rows.
+        with suppress(OutcomeUnknown, psycopg.Error):
+            try:
+                yield client.resolve(id)
+                verb = "COMMIT"
+            except Aborted:
+                verb = "ROLLBACK"
+            yield from finish(connection, prefix + id, verb)
+
+
+def _unattended(connection: AnyConnection, prefix: str) -> Steps[dict[str, bool]]:
+    """Whether each id that is prepared is overdue. Nothing, if a resolver is connected."""
+    # The connection's own factories and encoding may make anything of rows.
+    rows = (yield connection.execute(sql.SQL(UNATTENDED).format(prefix), prepare=False)).pgresult
+    value = rows.get_value
+    return {value(it, 0).decode(): value(it, 1) == b"t" for it in range(rows.ntuples)}
 
 
 def _decide(
@@ -230,5 +288,5 @@ def finish(connection: AnyConnection, gid: str, verb: str) -> Steps[bool]:
         except errors.UndefinedObject:
             return False
         except errors.ObjectNotInPrerequisiteState:
-            yield connection.execute("SELECT pg_sleep(0.005)", prepare=False)
+            yield connection.execute(PAUSE, prepare=False)
     raise psycopg.OperationalError(f"another session is still ending {gid}")

@@ -4,7 +4,6 @@ import logging
 import math
 import re
 import time
-import uuid
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -14,38 +13,28 @@ from typing import Any, NoReturn
 import psycopg
 from psycopg.conninfo import conninfo_to_dict
 
-from .._calls import EXPIRED
-from .._ids import _new_id_at, date_ms_of
-from .._outcomes import Aborted, Committed, Error, OutcomeUnknown, Unresolvable
+from .._outcomes import Aborted, Committed, OutcomeUnknown, Unresolvable
 from .._sync import Client
-from ._protocol import complete, finish
+from ._connecting import connect
+from ._old_ids import Horizon, delete_some, horizon
+from ._protocol import GRACE_S, RESOLVERS_LOCK, complete, finish
 
 log = logging.getLogger("ledgerline.postgres")
 
 GID = re.compile(r"ledgerline:([0-9a-f]+):([!-~]*):([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})")
-# An application has so long to commit by itself.
-GRACE_S = 2.0
 SWEEP_S, BUSY_SWEEP_S = 0.25, 0.02
 # For a refusal, which only an operator can put right.
 RETRY_S = 30.0
 OVERDUE_S, REPORT_S, PRUNE_S = 5.0, 10.0, 60.0
-QUESTIONS_AT_ONCE, ROWS_AT_ONCE = 64, 5_000
-# The default retention. A restored cluster calls every id that it never saw expired, however young,
-# so answers about younger ones say nothing of how long it keeps the others.
-LEAST_RETENTION_MS = 86_400_000
-# A machine that has lost power must not hold the connection for minutes.
-CONNECTION: dict[str, Any] = {
-    "target_session_attrs": "read-write",
-    "connect_timeout": 2,
-    "tcp_user_timeout": 3_000,
-    "keepalives_idle": 1,
-    "keepalives_interval": 1,
-    "application_name": "ledgerline resolver",
-}
+QUESTIONS_AT_ONCE = 64
+# For an answer of PostgreSQL.
+PATIENCE_S = 3.0
+# No statement may outlive a connection that was given up, as one would that awaits a dead standby.
+# That need not be awaited: it has the prepared transaction, which would be ended again.
+SETTINGS = "SET statement_timeout = '2500ms'; SET synchronous_commit = local"
+# Text that is not valid in the connection's encoding would fail the whole query.
 PREPARED = """SELECT gid, extract(epoch FROM now() - prepared)::float FROM pg_prepared_xacts
-WHERE database = current_database() AND starts_with(gid, 'ledgerline:')"""
-PRUNE = """DELETE FROM ledgerline_ids WHERE id IN
-(SELECT id FROM ledgerline_ids WHERE id < %s ORDER BY id LIMIT %s FOR UPDATE SKIP LOCKED)"""
+WHERE database = current_database() AND gid COLLATE "C" ~ '^ledgerline:[ -~]*$'"""
 
 
 class Unfit(Exception):
@@ -64,28 +53,31 @@ class Doubt:
 
 class Resolver:
     def __init__(self, client: Client, dsn: str) -> None:
-        self._client = client
-        self._options: dict[str, Any] = CONNECTION | conninfo_to_dict(dsn)
+        # No later try could make sense of a malformed one.
+        conninfo_to_dict(dsn)
+        self._client, self._dsn = client, dsn
         self._doubts: dict[str, Doubt] = {}
         # Another cluster's questions never get an answer, and must hold up no others.
         self._askers: defaultdict[str, ThreadPoolExecutor] = defaultdict(
             lambda: ThreadPoolExecutor(QUESTIONS_AT_ONCE)
         )
         self._next_report = self._next_prune = -math.inf
-        self._horizon: Future[uuid.UUID | None] | None = None
+        self._horizon: Future[Horizon | None] | None = None
 
     def run(self, on_ready: Callable[[], None]) -> NoReturn:
-        last_failure = None
+        last_failure, was_ready = None, False
         while True:
             try:
-                with psycopg.connect(autocommit=True, **self._options) as database:
+                with connect(self._dsn, "ledgerline resolver", patience_s=PATIENCE_S) as database:
                     set_up(database)
                     on_ready()
-                    last_failure = None
+                    last_failure, was_ready = None, True
                     while True:
                         is_busy = self._sweep(database) | self._prune(database)
                         time.sleep(BUSY_SWEEP_S if is_busy else SWEEP_S)
-            except psycopg.OperationalError as failure:
+            except (psycopg.Error, Unfit) as failure:
+                if isinstance(failure, Unfit) and not was_ready:
+                    raise
                 if last_failure != str(failure):
                     log.warning("cannot use PostgreSQL, and will keep trying: %s", failure)
                 last_failure = str(failure)
@@ -143,6 +135,10 @@ class Resolver:
         except psycopg.errors.InsufficientPrivilege as refusal:
             doubt.obstacle = f"{refusal.diag.message_primary}: connect as the role that prepared it"
             doubt.next_try = time.monotonic() + RETRY_S
+        except psycopg.Error as failure:
+            if database.closed:
+                raise
+            doubt.obstacle, doubt.next_try = str(failure), time.monotonic() + SWEEP_S
 
     def _report(self) -> None:
         now = time.monotonic()
@@ -160,12 +156,11 @@ class Resolver:
             self._horizon = self._askers[""].submit(horizon, self._client)
         if self._horizon is None or not self._horizon.done():
             return False
-        before = self._horizon.result()
         try:
-            if before and database.execute(PRUNE, [before, ROWS_AT_ONCE]).rowcount == ROWS_AT_ONCE:
+            if (found := self._horizon.result()) and delete_some(database, found):
                 return True
-        except (psycopg.errors.LockNotAvailable, psycopg.errors.InsufficientPrivilege) as failure:
-            log.warning("cannot delete old ids now: %s", failure.diag.message_primary)
+        except psycopg.Error as failure:
+            log.warning("cannot delete old ids now: %s", failure)
         self._horizon, self._next_prune = None, time.monotonic() + PRUNE_S
         return False
 
@@ -174,39 +169,15 @@ def set_up(database: psycopg.Connection[Any]) -> None:
     def value_of(query: str) -> Any:
         return database.execute(query).fetchall()[0][0]
 
+    database.execute(SETTINGS)
     if value_of("SHOW max_prepared_transactions") == "0":
         raise Unfit("max_prepared_transactions is 0. Set it to max_connections, and restart")
-    is_unawaited = not value_of("SHOW synchronous_standby_names") or value_of(
-        "SHOW synchronous_commit"
-    ) in ("off", "local")
+    is_unawaited = not value_of("SHOW synchronous_standby_names")
     if is_unawaited and value_of("SELECT count(*) FROM pg_stat_replication"):
         log.warning("no standby is synchronous, so a failover can lose the SQL of committed sales")
+    # If another resolver makes it just then, this fails in one of several ways, and is tried again.
     if not value_of("SELECT to_regclass('ledgerline_ids')"):
-        try:
-            database.execute("CREATE TABLE IF NOT EXISTS ledgerline_ids (id uuid PRIMARY KEY)")
-        except psycopg.errors.UniqueViolation:
-            log.info("another resolver has made the table of ids")
+        database.execute("CREATE TABLE IF NOT EXISTS ledgerline_ids (id uuid PRIMARY KEY)")
+    database.execute(f"SELECT pg_advisory_lock_shared({RESOLVERS_LOCK})")
     # Whoever waits to lock that table, as VACUUM FULL does, may be waiting for this resolver.
     database.execute("SET lock_timeout = '100ms'")
-
-
-def horizon(client: Client) -> uuid.UUID | None:
-    """Ids below this are at least twice as old as one whose outcome the cluster has forgotten."""
-    try:
-        client.read_all()
-        now_ms, age_ms = date_ms_of(client.new_id()), LEAST_RETENTION_MS
-        while 2 * age_ms < now_ms:
-            if has_expired(client, _new_id_at(now_ms - age_ms)):
-                return uuid.UUID(int=now_ms - 2 * age_ms << 80)
-            age_ms *= 2
-    except Error as failure:
-        log.warning("cannot ask Ledgerline: %s", failure)
-    return None
-
-
-def has_expired(client: Client, id: str) -> bool:
-    try:
-        client.lookup(id)
-    except (Aborted, OutcomeUnknown) as answer:
-        return isinstance(answer, Unresolvable) and answer.status == EXPIRED
-    return False

@@ -46,7 +46,7 @@ final class Dispatcher {
   static final String CLOSED = "the client is closed";
   private static final String CANCELLED = "the call was cancelled";
 
-  final IdClock clock = new IdClock();
+  final IdClock clock;
 
   private final Loop thread = new Loop(this::sweep, this::recover);
   private volatile Routes routes = new Routes(List.of());
@@ -60,8 +60,18 @@ final class Dispatcher {
   private long lastTag;
 
   Dispatcher(List<Endpoint> endpoints) {
-    links = new Links(endpoints);
+    this(new Links(endpoints), new IdClock(false));
+  }
+
+  private Dispatcher(Links links, IdClock clock) {
+    this.links = links;
+    this.clock = clock;
     thread.start();
+  }
+
+  /** Returns one with connections of its own. */
+  Dispatcher boundTo(Endpoint.Binding binding) {
+    return new Dispatcher(links.boundTo(binding), new IdClock(true));
   }
 
   synchronized boolean isClosed() {
@@ -82,10 +92,6 @@ final class Dispatcher {
 
   String cluster() {
     return links.cluster();
-  }
-
-  List<Endpoint> given() {
-    return links.all.stream().map(it -> it.endpoint).filter(it -> it.cluster().isEmpty()).toList();
   }
 
   boolean hasLeft(Endpoint endpoint) {

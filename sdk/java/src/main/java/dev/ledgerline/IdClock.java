@@ -27,6 +27,13 @@ final class IdClock {
 
   volatile boolean hasEveryLinkFailed;
 
+  /** This is for sales with SQL. Under an id that the cluster refuses, their locks stay. */
+  private final boolean takesAnyLead;
+
+  IdClock(boolean takesAnyLead) {
+    this.takesAnyLead = takesAnyLead;
+  }
+
   /** Takes the answer to a question that was sent at that time. Zero stands for no date. */
   void hear(long latestMs, long askedNanos) {
     long wallMs = System.currentTimeMillis();
@@ -35,7 +42,8 @@ final class IdClock {
         latestMs == 0
             ? leadMs(wallMs).orElse(0L)
             : Math.max(0, wallMs - NANOSECONDS.toMillis(now - askedNanos) - latestMs);
-    last = Optional.of(new Reading(wallMs, now, leadMs > MOST_LEAD_MS ? 0 : leadMs));
+    boolean isTaken = takesAnyLead || leadMs <= MOST_LEAD_MS;
+    last = Optional.of(new Reading(wallMs, now, isTaken ? leadMs : 0));
     isHopeless = false;
   }
 

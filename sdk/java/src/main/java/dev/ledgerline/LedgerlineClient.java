@@ -262,8 +262,7 @@ public final class LedgerlineClient extends Reader implements AutoCloseable {
 
   /** Returns a client with connections of its own. */
   LedgerlineClient boundTo(Endpoint.Binding binding) {
-    List<Endpoint> endpoints = dispatcher.given().stream().map(it -> it.boundTo(binding)).toList();
-    return new LedgerlineClient(new Dispatcher(endpoints), timeout, executor, traceparent);
+    return new LedgerlineClient(dispatcher.boundTo(binding), timeout, executor, traceparent);
   }
 
   Results readAt(Optional<Timestamp> snapshot, List<? extends Read<?>> reads) {

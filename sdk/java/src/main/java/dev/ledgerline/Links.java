@@ -23,6 +23,11 @@ final class Links {
     inService = all;
   }
 
+  /** The given coordinators may all have gone, so the copy begins with all that get calls. */
+  Links boundTo(Endpoint.Binding binding) {
+    return new Links(inService.stream().map(it -> it.endpoint.boundTo(binding)).toList());
+  }
+
   /** Returns the name of the one that calls go to, which is empty until a coordinator answers. */
   String cluster() {
     return known.getCluster();

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One transaction over Ledgerline and your own PostgreSQL.
@@ -64,10 +65,20 @@ public final class Postgres implements AutoCloseable {
    */
   private static final long MOST_AHEAD_MS = 2 * 3_600_000;
 
+  /**
+   * Nor one that has expired, as a slow clock's have. So a new id is looked up too, unless one that
+   * is at most this much older has passed.
+   */
+  private static final long TRUSTED_MS = 60_000;
+
   private final LedgerlineClient client;
   private final String prefix;
 
-  private Postgres(LedgerlineClient client, String prefix) {
+  /** The date of the last new id that was looked up. Views share it. */
+  private final AtomicLong passedMs;
+
+  private Postgres(LedgerlineClient client, String prefix, AtomicLong passedMs) {
+    this.passedMs = passedMs;
     this.client = client;
     this.prefix = prefix;
   }
@@ -82,7 +93,8 @@ public final class Postgres implements AutoCloseable {
     // Another cluster, or another application's token, would call any id cancelled.
     LedgerlineClient bound = client.boundTo(new Endpoint.Binding(client.cluster(), app));
     try {
-      return new Postgres(bound, "ledgerline:" + bound.cluster() + ":" + app + ":");
+      return new Postgres(
+          bound, "ledgerline:" + bound.cluster() + ":" + app + ":", new AtomicLong());
     } catch (LedgerlineException failure) {
       bound.close();
       throw failure;
@@ -91,7 +103,7 @@ public final class Postgres implements AutoCloseable {
 
   /** Returns a view, as {@link LedgerlineClient#withTraceparent} does. */
   public Postgres withTraceparent(String traceparent) {
-    return new Postgres(client.withTraceparent(traceparent), prefix);
+    return new Postgres(client.withTraceparent(traceparent), prefix, passedMs);
   }
 
   /**
@@ -113,7 +125,7 @@ public final class Postgres implements AutoCloseable {
     if (!connection.getAutoCommit() || !finisher.getAutoCommit()) {
       throw new SQLException("the connection must be in auto-commit mode, outside a transaction");
     }
-    UUID id = savedId.orElseGet(client::newId);
+    UUID id = savedId.orElseGet(this::newId);
     PreparedTransaction sql = new PreparedTransaction(id, prefix + id);
     Committed committed;
     try {
@@ -122,6 +134,9 @@ public final class Postgres implements AutoCloseable {
           && earlier.isEmpty()
           && dateMs(id) > dateMs(client.newId()) + MOST_AHEAD_MS) {
         throw new SQLException("the id is dated hours ahead of the cluster");
+      }
+      if (earlier.isEmpty()) {
+        standIn(connection);
       }
       committed = earlier.isPresent() ? earlier.get() : decide(id, sql.prepare(connection, body));
     } catch (Refusal refusal) {
@@ -156,6 +171,45 @@ public final class Postgres implements AutoCloseable {
       super(reason);
       this.reason = reason;
     }
+  }
+
+  /**
+   * While no resolver is connected, waits for what is prepared, and ends it once it is overdue.
+   * Callers that waited for its rows instead could take every connection, and shut resolvers out.
+   */
+  private void standIn(Connection connection) throws SQLException {
+    for (PreparedTransaction overdue : PreparedTransaction.awaitUnattended(connection, prefix)) {
+      try {
+        var unused = overdue.finish(connection, hasCommitted(overdue.id()) ? "COMMIT" : "ROLLBACK");
+      } catch (OutcomeUnknownException | SQLException leftToTheResolver) {
+        // This sale may have no need of its rows.
+      }
+    }
+  }
+
+  private boolean hasCommitted(UUID id) throws OutcomeUnknownException {
+    try {
+      var unused = client.resolve(id);
+      return true;
+    } catch (AbortedException abort) {
+      return false;
+    }
+  }
+
+  private UUID newId() {
+    UUID id = client.newId();
+    long sinceMs = dateMs(id) - passedMs.get();
+    if (sinceMs < 0 || sinceMs >= TRUSTED_MS) {
+      try {
+        var unused = client.lookup(id);
+      } catch (OutcomeUnknownException unknown) {
+        if (unknown.refusal().isPresent()) {
+          throw unknown.refusal().get();
+        }
+      }
+      passedMs.set(dateMs(id));
+    }
+    return id;
   }
 
   private static long dateMs(UUID id) {

@@ -1,9 +1,12 @@
 package dev.ledgerline;
 
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -42,6 +45,21 @@ record PreparedTransaction(UUID id, String gid) {
       PREPARE TRANSACTION \
       """;
 
+  /**
+   * Each resolver holds that lock, shared, while it is connected. An application has two seconds to
+   * commit by itself.
+   */
+  private static final String UNATTENDED =
+      """
+      SELECT right(gid, 36), abs(extract(epoch FROM clock_timestamp() - prepared)) > 2
+      FROM pg_prepared_xacts
+      WHERE (SELECT pg_try_advisory_xact_lock(hashtext('ledgerline resolver')))
+      AND database = current_database()
+      AND right(gid, 36) ~ '^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$' AND left(gid, -36) = \
+      """;
+
+  private static final String PAUSE = "SELECT pg_sleep(0.005)";
+
   /** For another session that is ending the same prepared transaction. */
   private static final int BUSY_TRIES = 200;
 
@@ -50,6 +68,35 @@ record PreparedTransaction(UUID id, String gid) {
   private static final String UNDEFINED_TABLE = "42P01";
   private static final String UNDEFINED_OBJECT = "42704";
   private static final String OBJECT_IS_BUSY = "55000";
+
+  /**
+   * Unless a resolver is connected, waits until each transaction that is now prepared has ended or
+   * is overdue. Returns the overdue ones.
+   */
+  static List<PreparedTransaction> awaitUnattended(Connection connection, String prefix)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      Map<UUID, Boolean> awaited = unattended(statement, prefix);
+      while (awaited.containsValue(false)) {
+        statement.execute(PAUSE);
+        Map<UUID, Boolean> found = unattended(statement, prefix);
+        found.keySet().retainAll(awaited.keySet());
+        awaited = found;
+      }
+      return awaited.keySet().stream().map(id -> new PreparedTransaction(id, prefix + id)).toList();
+    }
+  }
+
+  private static Map<UUID, Boolean> unattended(Statement statement, String prefix)
+      throws SQLException {
+    Map<UUID, Boolean> found = new HashMap<>();
+    try (ResultSet rows = statement.executeQuery(UNATTENDED + literal(prefix))) {
+      while (rows.next()) {
+        found.put(UUID.fromString(rows.getString(1)), rows.getBoolean(2));
+      }
+    }
+    return found;
+  }
 
   /** Returns the operations, or nothing if this call must not send them. */
   Optional<List<Op>> prepare(Connection connection, Postgres.Body body) throws SQLException {
@@ -65,7 +112,7 @@ record PreparedTransaction(UUID id, String gid) {
       statement.execute(RUN_TRIGGERS);
       // Work that the body left running may have been refused meanwhile.
       guard.check();
-      statement.execute(PREPARE + name());
+      statement.execute(PREPARE + literal(gid));
       isOpen = false;
       // A wait for a synchronous standby that was cancelled ends with only a warning.
       return statement.getWarnings() == null ? Optional.of(ops) : Optional.empty();
@@ -87,7 +134,7 @@ record PreparedTransaction(UUID id, String gid) {
     try (Statement statement = connection.createStatement()) {
       for (int tries = 1; ; tries++) {
         try {
-          statement.execute(verb + " PREPARED " + name());
+          statement.execute(verb + " PREPARED " + literal(gid));
           return true;
         } catch (SQLException failure) {
           if (UNDEFINED_OBJECT.equals(failure.getSQLState())) {
@@ -95,7 +142,7 @@ record PreparedTransaction(UUID id, String gid) {
           } else if (!OBJECT_IS_BUSY.equals(failure.getSQLState()) || tries == BUSY_TRIES) {
             throw failure;
           }
-          statement.execute("SELECT pg_sleep(0.005)");
+          statement.execute(PAUSE);
         }
       }
     }
@@ -123,7 +170,7 @@ record PreparedTransaction(UUID id, String gid) {
   }
 
   /** These statements take no parameters. */
-  private String name() {
-    return "E'" + gid.replace("\\", "\\\\").replace("'", "''") + "'";
+  private static String literal(String text) {
+    return "E'" + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 }

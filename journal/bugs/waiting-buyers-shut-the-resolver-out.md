@@ -1,0 +1,21 @@
+# Buyers who waited for a prepared row shut the resolver out
+
+**Found by** an independent check of outside tools, in 0.4.
+
+**How it showed.** PostgreSQL restarted with a sale prepared, under more buyers than connections. The buyers came back first, and all waited for that sale's row. The resolver got no connection, and sales stayed stopped.
+
+**Cause.** Only the resolver could end the wait, and it competes for a connection with those who wait.
+
+**Fix.** Each resolver holds a shared advisory lock. Before its SQL, a sale in Python, Go or Java asks whether any does. If none does, it waits until each of its application's prepared transactions has ended or is 2 s old, and ends the old ones by their outcomes, as a resolver would.
+
+| option that lost | why |
+|---|---|
+| Reserve a connection | Before PostgreSQL 16 that takes a superuser, and it is a setting that every operator must know of. |
+| A lock timeout, or quicker tries by the resolver | Other buyers take the connections that come free, and a pool never frees any. |
+| End only what was prepared before the server started | It misses a failover, and the restart that follows one backend's crash. |
+
+Sessions that make no sales can still take every connection.
+
+**Test.** `test_a_sale_ends_what_is_overdue_while_no_resolver_can_connect` in `sdk/conformance/test_postgres.py`.
+
+**Cost.** One more round trip to PostgreSQL in each sale, before it holds any lock. Without a resolver, or beside one of 0.4, a sale also waits for those that are prepared as it begins.
