@@ -68,7 +68,7 @@ groups:
         expr: max by (group) (ledgerline_halted) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.group }} has found commits lost, and serves nobody. See `ledgerline status`."
+          summary: "{{ $labels.group }} has found commits lost, and waits for an operator. See `ledgerline status`."
 
       - alert: LedgerlineCommitsLost
         expr: max by (group) (ledgerline_losses) > 0

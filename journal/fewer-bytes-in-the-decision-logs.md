@@ -100,7 +100,7 @@ It is in `crates/coordinator/src/decision/parcels.rs`, and in `leader/parcelling
 | When do parcels pause? | If under half of the bytes of sixteen were named, whether they were late or refused. The pause doubles from 0.25 to 16 s. |
 | Who gives a shard its bodies? | Whoever is asked, after gathering what its page needs. The leader has them at hand, so it answers first. |
 | And a stalled shard? | Two seconds after the close, its own bodies are logged whole. |
-| And if they cannot be rebuilt? | That is beyond the promises. The commit leaves its feed, so a shard that lacks it halts as after any loss, and the log can be cut. |
+| And if they cannot be rebuilt? | That is beyond the promises. The commit [stays in its feed](bugs/leader-speaks-for-a-shard.md) until an operator vouches. A shard that lacks it then halts, and the log can be cut. |
 | What do readers get? | A trail begins anew after each entry that names a parcel. The leader closes every parcel as soon as it is asked for a hold, and logs what is still owed whole. A checkpoint that refers to a parcel is not lent. |
 | And a feed from `now`? | A hold that is logged too late for its reader's timestamp is refused, and the reader takes another. For a cursor from just before, the leader keeps its last 32 MiB of entries and parcels. Those are in its memory only, so a consumer that has not passed them gets 410 if it restarts. |
 | And a new cluster's feed? | No parcel is made until some group on the node has logged 64 MiB. Then no group need keep its beginning. |

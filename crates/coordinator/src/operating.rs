@@ -42,6 +42,11 @@ impl Coordinator {
     }
 
     pub fn vouch(&mut self, group: GroupId) {
+        let replica = self.decision_replicas.find(group);
+        if let Some((leader, mut cx)) = replica.and_then(|it| it.decision_leader(&mut self.shared))
+        {
+            leader.give_up_missing_bodies(&mut cx);
+        }
         self.show(group, Evidence::Vouch);
     }
 

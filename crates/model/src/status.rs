@@ -165,9 +165,11 @@ impl ReplicaStatus {
             Some(Halt::LogBehind { group, .. } | Halt::FeedBehind { group, .. }) => {
                 groups.push(group)
             }
-            Some(Halt::Forgotten { shard, .. } | Halt::FewerOutcomes { shard }) => {
-                groups.push(shard)
-            }
+            Some(
+                Halt::Forgotten { shard, .. }
+                | Halt::FewerOutcomes { shard }
+                | Halt::MissingBodies { shard },
+            ) => groups.push(shard),
             Some(Halt::Invalid { .. } | Halt::Diverged { .. }) | None => {}
         }
         groups.extend(self.storage.losses.iter().filter_map(|loss| loss.cause.other_group()));
@@ -289,7 +291,7 @@ pub enum Work {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DecisionStats {
-    /// Why the leader serves nobody until an operator vouches.
+    /// Why the leader waits for an operator to vouch.
     pub halt: Option<Halt>,
     /// The shards that a new leader has yet to hear from before it may serve.
     pub awaited: Vec<GroupId>,
@@ -366,7 +368,7 @@ pub struct ShardStats {
     pub copied_percent: Option<u8>,
 }
 
-/// A sign that commits are lost. A shard's new leader finds all but `Forgotten` and `FewerOutcomes` in the feeds.
+/// A sign that commits are lost. A shard's new leader finds in the feeds all those that name no shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Halt {
@@ -382,6 +384,9 @@ pub enum Halt {
     Diverged { transaction: TxnId },
     /// A decision group had this shard log a count of its outcomes, and has fewer now.
     FewerOutcomes { shard: GroupId },
+    /// A decision group has too few pieces of a commit that this shard may not have logged. Its leader keeps the
+    /// commit, and serves until its log is full.
+    MissingBodies { shard: GroupId },
 }
 
 /// An attempt that holds keys of a shard, or waits for one.

@@ -11,14 +11,16 @@ use crate::vouch::{flags_for, rebooted::table_reach, waits};
 
 impl View<'_> {
     pub(super) fn why_waiting(&self, group: &Group, status: &GroupStatus) -> Option<String> {
+        let halt = |node| Some((node, self.replica(group, node)?.halt()?));
+        let stands =
+            |it: &(_, _)| status.leader.is_none() || matches!(it.1, Halt::MissingBodies { .. });
+        if let Some((node, halt)) = group.members.into_iter().filter_map(halt).find(stands) {
+            return Some(self.why_halted(group, node, halt));
+        }
         if status.leader.is_some() {
             let is_stuck = !self.health.serves(group) && !self.is_hidden(group);
             let why = "too few of its replicas answer and keep up. Start them, or see to their disks and links.";
             return is_stuck.then(|| why.into());
-        }
-        let halt = |node| Some((node, self.replica(group, node)?.halt()?));
-        if let Some((node, halt)) = group.members.into_iter().find_map(halt) {
-            return Some(self.why_halted(group, node, halt));
         }
         if self.is_hidden(group) {
             return None;
@@ -260,6 +262,11 @@ impl View<'_> {
             Halt::FewerOutcomes { shard } => format!(
                 "it has forgotten outcomes: {} has counted more than it knows of, and clients may \
                  have been told them. Put back newer disks",
+                name(shard)
+            ),
+            Halt::MissingBodies { shard } => format!(
+                "too few of its disks are left to rebuild commits that {} may need. Start that shard \
+                 and this group's other nodes, and put back their disks",
                 name(shard)
             ),
             Halt::Diverged { transaction } => format!(

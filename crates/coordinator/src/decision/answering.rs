@@ -101,7 +101,7 @@ impl DecisionReplica {
             PageSize::Small | PageSize::Full => {
                 let gather = |id| match self.replica.parcel_bodies(id) {
                     Gathered::Ready(bodies) => Some(bodies),
-                    // Either this replica is behind, or the leader will let the commit go. No page has a gap meanwhile.
+                    // Either this replica is behind, or too many disks are lost. No page has a gap meanwhile.
                     Gathered::NotYet | Gathered::Gone => None,
                 };
                 let Some(page) = feed.answer(fence, as_of, shared.tuning.chunk_bytes, gather)

@@ -80,7 +80,8 @@ impl DecisionReplica {
             self.decision_leader.as_ref().map_or_else(Vec::new, |it| it.load.throttled());
         let kept = self.state.feeds.commits() as u64;
         let roll_call = self.clearance.roll_call();
-        let halt = roll_call.and_then(RollCall::halt);
+        let missing_bodies = self.decision_leader.as_ref().and_then(DecisionLeader::missing_bodies);
+        let halt = roll_call.and_then(RollCall::halt).or(missing_bodies);
         let awaited = roll_call.map_or_else(Vec::new, |it| it.awaited(now));
         let is_contradicted = roll_call.is_some_and(RollCall::is_contradicted);
         let stats = DecisionStats {

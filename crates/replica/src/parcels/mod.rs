@@ -67,7 +67,7 @@ pub enum Gathered {
     Ready(Annex),
     NotYet,
     /// It is released, though this replica may have yet to apply the entry that says so. If a leader's
-    /// owner still needs it, more disks have been lost than the group can bear.
+    /// owner still needs it, more disks seem lost than the group can bear. Pieces are still asked for.
     Gone,
 }
 

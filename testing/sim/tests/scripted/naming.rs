@@ -7,7 +7,7 @@ use ledgerline_archive::Source;
 use ledgerline_coordinator::history;
 use ledgerline_follow::Replicas;
 use ledgerline_model::layout::ClusterVersion;
-use ledgerline_model::status::Standing;
+use ledgerline_model::status::{Halt, Standing};
 use ledgerline_model::{GroupId, Json, NodeId, doc};
 use ledgerline_protocol::lending::{Borrow, Lent};
 use ledgerline_protocol::{Admin, Tuning, codec, probe};
@@ -381,30 +381,80 @@ fn a_checkpoint_that_refers_to_a_parcel_goes_into_no_archive() -> Result<()> {
     Ok(())
 }
 
+impl Script {
+    /// Returns the leader that then reports the seats' commits as missing.
+    fn go_on_without(&mut self, lost: &[NodeId]) -> Result<NodeId> {
+        self.cluster.has_lost_data = true;
+        self.lose_disks(lost);
+        for _ in ["the suspects", "any that then cannot catch up"] {
+            self.run_for(ms(1_000));
+            for node in (0..12).map(NodeId) {
+                let replica = self.cluster.replica(node, DECISION);
+                if replica.is_some_and(|it| it.standing != Standing::Sound) {
+                    self.cluster.admin(node, Admin::Vouch(DECISION));
+                }
+            }
+        }
+        let deadline = self.now() + ms(15_000);
+        self.until(deadline, "bodies are missed", |it| it.misser_of_bodies().is_some())?;
+        probes::demand("a commit's bodies seem lost")?;
+        Ok(self.misser_of_bodies().expect(LOST_TRACK))
+    }
+
+    fn misser_of_bodies(&mut self) -> Option<NodeId> {
+        (0..12).map(NodeId).find(|&node| {
+            let halt = self.cluster.replica(node, DECISION).and_then(|it| it.halt());
+            matches!(halt, Some(Halt::MissingBodies { .. }))
+        })
+    }
+
+    fn restart_the_seats(&mut self) {
+        for node in self.seats_nodes() {
+            self.cluster.crash(node);
+            self.cluster.stall(node, &[]);
+            self.cluster.start(node);
+        }
+    }
+
+    fn seats_halt(&mut self) -> Option<Halt> {
+        self.seats_nodes().into_iter().find_map(|node| self.shard_stats(node)?.halt)
+    }
+}
+
 /// That is beyond the promises, but it must neither hang nor pass unnoticed.
 #[test]
 fn a_shard_halts_if_an_operator_goes_on_with_too_few_pieces_of_its_commits() -> Result<()> {
     let mut script = Script::naming()?;
     script.sell_unlogged(5)?;
     script.run_for(ms(50));
-    script.cluster.has_lost_data = true;
-    script.lose_disks(&[followers(0, 9), vec![LEADER]].concat());
-    for node in script.seats_nodes() {
-        script.cluster.crash(node);
-        script.cluster.stall(node, &[]);
-        script.cluster.start(node);
-    }
-    script.run_for(ms(1_000));
-    for node in (0..12).map(NodeId) {
-        if script.cluster.replica(node, DECISION).is_some_and(|it| it.standing != Standing::Sound) {
-            script.cluster.admin(node, Admin::Vouch(DECISION));
-        }
-    }
-    let nodes = script.seats_nodes();
-    script.until(script.now() + ms(20_000), "the shard halts", |script| {
-        nodes.iter().any(|&node| script.shard_stats(node).is_some_and(|it| it.halt.is_some()))
-    })?;
+    script.restart_the_seats();
+    let leader = script.go_on_without(&[followers(0, 9), vec![LEADER]].concat())?;
+    script.run_for(ms(5_000));
+    ensure!(script.seats_halt().is_none() && script.misser_of_bodies() == Some(leader));
+    script.cluster.admin(leader, Admin::Vouch(DECISION));
+    script.until(script.now() + ms(5_000), "the shard halts", |it| it.seats_halt().is_some())?;
+    ensure!(matches!(script.seats_halt(), Some(Halt::Invalid { .. })), "it names no transaction");
+    ensure!(script.misser_of_bodies().is_none());
     probes::demand("a commit's bodies are lost")
+}
+
+#[test]
+fn commits_with_too_few_pieces_are_kept_until_more_pieces_return() -> Result<()> {
+    let mut script = Script::naming()?;
+    script.sell_unlogged(5)?;
+    script.run_for(ms(50));
+    script.restart_the_seats();
+    let away = followers(6, 3);
+    away.iter().for_each(|&node| script.cluster.crash(node));
+    script.go_on_without(&[followers(0, 6), vec![LEADER]].concat())?;
+    away.iter().for_each(|&node| script.cluster.start(node));
+    let nodes = script.seats_nodes();
+    script.until(script.now() + ms(10_000), "the seats have their commits", |script| {
+        nodes.iter().any(|&node| script.shard_stats(node).is_some_and(|it| it.replayed == 5))
+    })?;
+    script.run_for(ms(100));
+    ensure!(script.seats_halt().is_none() && script.misser_of_bodies().is_none());
+    Ok(())
 }
 
 #[test]

@@ -1,10 +1,15 @@
 //! Logs whole the bodies that a slow shard is still owed, so that their [parcels](crate::decision::parcels) can be released.
 //!
 //! Until then no member can cut its log, no newcomer can join, and no checkpoint can go into an archive.
+//!
+//! If a parcel seems gone, its commits stay in their feeds until it is rebuilt after all, or their shards have logged them.
+//! Only an operator can give it up. Its bodies are then logged as bytes that no shard can decode, so that one which needs
+//! them halts at that very transaction, and has all the others.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use ledgerline_model::{ByGroup, GroupId, Term};
+use ledgerline_model::{ByGroup, GroupId, Term, loss::Cause, status::Halt};
 use ledgerline_protocol::{FeedOffset, Moment, probe};
 use ledgerline_replica::{Gathered, ParcelId};
 
@@ -15,6 +20,8 @@ use crate::shared::budget::cost;
 
 /// A shard has so long after a parcel is closed, which is more than a change of its leader takes.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// No body begins with this byte.
+const LOST: u8 = 0xff;
 
 pub struct Relogging {
     /// When the parcels before each of these had been closed.
@@ -23,25 +30,68 @@ pub struct Relogging {
     overdue_before: ParcelId,
     /// How much of each feed has been seen to.
     proposed: ByGroup<FeedOffset>,
+    /// The next commit of each feed, if its parcel seems gone.
+    missing: BTreeMap<GroupId, Missing>,
+    /// An operator has accepted the loss of any parcel before this one.
+    vouched_before: ParcelId,
     /// It has more to do than its last turn had time for.
     pub is_behind: bool,
 }
 
+struct Missing {
+    place: FeedOffset,
+    since: Moment,
+    /// It has lasted too long for a release that this replica has yet to apply.
+    is_reported: bool,
+}
+
 impl Relogging {
     pub fn new(term: Term, now: Moment) -> Self {
-        let (overdue_before, proposed, is_behind) = Default::default();
+        let (overdue_before, proposed, missing, vouched_before, is_behind) = Default::default();
         let closed = [(now, ParcelId { term, number: 0 })].into();
-        Self { closed, overdue_before, proposed, is_behind }
+        Self { closed, overdue_before, proposed, missing, vouched_before, is_behind }
     }
 
     pub fn note_closed(&mut self, parcel: ParcelId, now: Moment) {
         self.closed.push_back((now, parcel.next()));
     }
+
+    fn note_missing(&mut self, shard: GroupId, place: FeedOffset, now: Moment) {
+        let first = Missing { place, since: now, is_reported: false };
+        let missing = self.missing.entry(shard).or_insert(first);
+        if now - missing.since >= PATIENCE && !std::mem::replace(&mut missing.is_reported, true) {
+            probe!("a commit's bodies seem lost");
+            tracing::error!(
+                shard = shard.0,
+                "too few disks are here to rebuild a commit: put the others back, or vouch"
+            );
+        }
+    }
 }
 
 impl DecisionLeader {
+    /// The leader serves meanwhile, until its log is full.
+    pub fn missing_bodies(&self) -> Option<Halt> {
+        let (&shard, _) = self.relogging.missing.iter().find(|(_, it)| it.is_reported)?;
+        Some(Halt::MissingBodies { shard })
+    }
+
+    /// An operator cannot have accepted a loss that has yet to be reported.
+    pub fn give_up_missing_bodies(&mut self, cx: &mut Context) {
+        if self.missing_bodies().is_some() {
+            self.relogging.vouched_before = self.relogging.overdue_before;
+            self.relogging.missing.clear();
+            cx.replica.note_loss(Cause::MissingEntries);
+        }
+    }
+
     pub(super) fn relog_overdue_bodies(&mut self, cx: &mut Context) {
-        let Relogging { closed, overdue_before, is_behind, .. } = &mut self.relogging;
+        let Relogging { closed, overdue_before, is_behind, proposed, missing, .. } =
+            &mut self.relogging;
+        missing.retain(|&shard, it| {
+            let is_kept = cx.state.feeds.of(shard).start().is_some_and(|start| start <= it.place);
+            is_kept && proposed[shard] < it.place
+        });
         // An archiver may be waiting for a checkpoint.
         let patience = if cx.state.holds.is_any_kept() { Duration::ZERO } else { PATIENCE };
         while let Some((_, parcel)) = closed.pop_front_if(|it| cx.now - it.0 >= patience) {
@@ -64,8 +114,8 @@ impl DecisionLeader {
 
     /// Returns false if it must wait for a parcel.
     fn relog_some(&mut self, shard: GroupId, last: FeedOffset, cx: &mut Context) -> bool {
-        let proposed = &mut self.relogging.proposed[shard];
-        let (references, mut through) = cx.state.feeds.of(shard).references_after(*proposed, last);
+        let proposed = self.relogging.proposed[shard];
+        let (references, mut through) = cx.state.feeds.of(shard).references_after(proposed, last);
         let (mut whole, mut bytes) = (Vec::new(), 0);
         let slice = cx.shared.budget.slice();
         for (at, (place, parcel, range)) in references.iter().enumerate() {
@@ -77,15 +127,16 @@ impl DecisionLeader {
                     whole.push((*place, bodies::slice(&annex, range)));
                     continue;
                 }
-                Gathered::Gone if whole.is_empty() => {
-                    // Unless the shard has that commit already, it will find that its feed has a gap, and halt.
+                Gathered::Gone if has_room && *parcel < self.relogging.vouched_before => {
                     probe!("a commit's bodies are lost");
-                    tracing::error!(shard = shard.0, "too many disks are lost to rebuild a commit");
-                    *proposed = *place;
-                    self.proposals.push(&Record::Logged(shard, *place), cost::VISIT);
-                    return true;
+                    bytes += range.len();
+                    whole.push((*place, vec![LOST; range.len()].into()));
+                    continue;
                 }
-                Gathered::NotYet if whole.is_empty() => {
+                lack @ (Gathered::NotYet | Gathered::Gone) if whole.is_empty() => {
+                    if matches!(lack, Gathered::Gone) {
+                        self.relogging.note_missing(shard, *place, cx.now);
+                    }
                     references[at..].iter().for_each(|it| drop(cx.replica.parcel_bodies(it.1)));
                     return false;
                 }
@@ -94,7 +145,7 @@ impl DecisionLeader {
             break;
         }
         probe!("bodies that a shard is still owed are logged whole");
-        *proposed = through;
+        self.relogging.proposed[shard] = through;
         let bodies = Vec::from_iter(whole.iter().map(|(place, body)| (*place, body[..].into())));
         let work = (1 + bodies.len() as u64) * cost::VISIT;
         self.proposals.push(&Record::Bodies { shard, through, bodies }, work);
