@@ -4,7 +4,7 @@
 //! the empty page stands, and gets a warning. To find out, this makes further reads at the same snapshot. They look
 //! only where the caller's have looked, and the answer goes without its warning if they fail.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use ledgerline_model::json::Lookalike;
 use ledgerline_model::{
@@ -34,14 +34,18 @@ impl Doubts {
         }
         // Whoever reads the balance too is told that the account does not exist.
         let balances = reads.iter().filter(|it| **it == balance_of(it));
-        let balances = Vec::from_iter(balances.cloned());
+        let balances = BTreeSet::from_iter(balances.map(account_of));
         let reads = reads.into_iter().enumerate().filter(|(_, it)| is_doubtful(it));
-        Self(reads.filter(|(_, it)| !balances.contains(&balance_of(it))).collect())
+        Self(reads.filter(|(_, it)| !balances.contains(&account_of(it))).collect())
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+}
+
+fn account_of(Read { store, query }: &Read) -> (Text, Text) {
+    (store.clone(), query.partition().into())
 }
 
 fn balance_of(Read { store, query }: &Read) -> Read {
@@ -53,6 +57,11 @@ fn warning(index: usize, field: &str, problem: impl Into<String>) -> String {
     Invalid::new(field, problem).within("reads", index).to_string()
 }
 
+/// Work on another thread goes on when nobody waits for it, unless it looks at the time.
+fn until<I: IntoIterator>(deadline: Instant, items: I) -> impl Iterator<Item = I::Item> {
+    items.into_iter().take_while(move |_| Instant::now() < deadline)
+}
+
 impl Api {
     pub(crate) async fn warnings(
         &self,
@@ -60,16 +69,13 @@ impl Api {
         ReadResponse { snapshot, results, .. }: &ReadResponse,
         deadline: Instant,
     ) -> Vec<String> {
-        let (mut histories, mut odd_scan) = (Vec::new(), None);
+        let (mut histories, mut scans) = (Vec::new(), Vec::new());
         for (index, read) in reads {
             match results.get(index) {
                 Some(Answer::Entries(page)) if page.items.is_empty() => {
                     histories.push((index, read));
                 }
-                // One is enough, and so a request costs at most one more page.
-                Some(Answer::Documents(page)) if page.items.is_empty() && odd_scan.is_none() => {
-                    odd_scan = self.lookalike_in(&read, deadline).await.map(|it| (index, read, it));
-                }
+                Some(Answer::Documents(page)) if page.items.is_empty() => scans.push((index, read)),
                 _ => {}
             }
         }
@@ -79,7 +85,7 @@ impl Api {
             if !histories.is_empty() {
                 warnings.extend(self.about_accounts(histories, *snapshot, deadline).await?);
             }
-            let (index, read, filter) = odd_scan?;
+            let (index, read, filter) = self.first_lookalike(scans, deadline).await?;
             let problem = self.filters_problem(read, filter, *snapshot, deadline).await?;
             warnings.push(warning(index, "where", problem));
             Some(())
@@ -108,10 +114,23 @@ impl Api {
         Some(warnings.collect())
     }
 
-    async fn lookalike_in(&self, read: &Read, deadline: Instant) -> Option<Lookalike> {
-        let filter = read.query.as_scan()?.filter?.clone();
-        let bytes = filter.as_str().len();
-        self.encode_by(deadline, bytes, move || Lookalike::new(filter.as_str())).await.ok()?
+    /// One is enough, and so a request costs at most one more page.
+    async fn first_lookalike(
+        &self,
+        scans: Vec<(usize, Read)>,
+        deadline: Instant,
+    ) -> Option<(usize, Read, Lookalike)> {
+        fn filter_of(read: &Read) -> Option<&str> {
+            Some(read.query.as_scan()?.filter?.as_str())
+        }
+        let bytes = scans.iter().filter_map(|(_, it)| filter_of(it)).map(str::len).sum();
+        let find = move || {
+            until(deadline, scans).find_map(|(index, read)| {
+                let lookalike = Lookalike::new(filter_of(&read)?)?;
+                Some((index, read, lookalike))
+            })
+        };
+        self.encode_by(deadline, bytes, find).await.ok()?
     }
 
     /// It goes by the documents that the empty page has passed over.
@@ -129,7 +148,10 @@ impl Api {
         let query = Scan { before: before.cloned(), reverse, ..unfiltered }.into();
         let mut answers = self.read_on(vec![Read { store, query }], snapshot, deadline).await?;
         let Answer::Documents(page) = answers.pop()? else { return None };
-        let weigh = move || filter.weigh(page.items.iter().map(|it| it.body.as_str()))?.problem();
+        let weigh = move || {
+            let weighed = filter.weigh(until(deadline, &page.items).map(|it| it.body.as_str()))?;
+            weighed.problem().filter(|_| Instant::now() < deadline)
+        };
         self.encode_by(deadline, usize::MAX, weigh).await.ok()?
     }
 

@@ -8,8 +8,10 @@ use std::{cell::Cell, cmp::Ordering};
 
 use serde_json::{Map, Value};
 
-/// The comparisons that one call of [`Lookalike::weigh`] may make, so that no filter keeps a thread for long.
+/// The work that one call of [`Lookalike::weigh`] may do, so that no filter keeps a thread for long. A step is a
+/// value that is visited, a byte of a name that is taken apart, or so many bytes of text that are compared.
 const STEPS: usize = 4_000_000;
+const BYTES_PER_STEP: usize = 64;
 
 type Members = Map<String, Value>;
 
@@ -57,6 +59,18 @@ fn has_operator(value: &Value) -> bool {
     members.any(|(name, value)| Operator::named(name).is_some() || has_operator(value))
 }
 
+/// What it takes, at most, to walk the value or to compare it with another.
+fn steps_for(value: &Value) -> usize {
+    1 + match value {
+        Value::String(text) => text.len() / BYTES_PER_STEP,
+        Value::Array(elements) => elements.iter().map(steps_for).sum(),
+        Value::Object(members) => {
+            members.iter().map(|(name, it)| name.len() / BYTES_PER_STEP + steps_for(it)).sum()
+        }
+        Value::Null | Value::Bool(_) | Value::Number(_) => 0,
+    }
+}
+
 /// A list stands for each of its elements too.
 fn with_elements(value: &Value) -> impl Iterator<Item = &Value> {
     [value].into_iter().chain(value.as_array().into_iter().flatten())
@@ -90,8 +104,7 @@ impl Lookalike {
         for document in documents {
             let document: Value = serde_json::from_str(document).ok()?;
             self.suspects.retain(|name| {
-                let wants_operator = !is_odd_name(name);
-                reading.step();
+                let wants_operator = reading.take_apart(name) && !is_odd_name(name);
                 !document.get(name).is_some_and(|it| !wants_operator || has_operator(it))
             });
             self.would_match = self.would_match || reading.matches(&self.filter, &document);
@@ -124,7 +137,23 @@ struct OtherReading {
 impl OtherReading {
     /// Returns whether there is time for it.
     fn step(&self) -> bool {
-        self.steps.replace(self.steps.get() + 1) < STEPS
+        self.spend(|| 1)
+    }
+
+    fn take_apart(&self, name: &str) -> bool {
+        self.spend(|| 1 + name.len())
+    }
+
+    fn walk(&self, value: &Value) -> bool {
+        self.spend(|| steps_for(value))
+    }
+
+    /// Counting the steps takes time too, so it ends with them.
+    fn spend(&self, steps: impl FnOnce() -> usize) -> bool {
+        if self.steps.get() < STEPS {
+            self.steps.set(self.steps.get() + steps());
+        }
+        self.steps.get() < STEPS
     }
 
     fn matches(&self, filter: &Members, document: &Value) -> bool {
@@ -136,42 +165,49 @@ impl OtherReading {
                 "$and" => clauses.all(|it| it),
                 "$or" => clauses.any(|it| it),
                 "$nor" => !clauses.any(|it| it),
-                _ => self.step() && self.holds(&self.fields(name, document), wanted),
+                _ => self.holds(&self.fields(name, document), wanted),
             }
         })
     }
 
     /// What the name leads to. A path goes through each element of a list, unless it gives a position.
     fn fields<'a>(&self, name: &str, document: &'a Value) -> Vec<&'a Value> {
-        if let Some(field) = document.get(name) {
+        if !self.take_apart(name) {
+            return Vec::new();
+        } else if let Some(field) = document.get(name) {
             return vec![field];
         }
         let parts = name.trim_start_matches("$.").split(['.', '[', ']']);
         let parts = parts.filter(|it| !["", "*"].contains(it)).take_while(|_| self.step());
         parts.fold(vec![document], |values, part| {
-            let placed = values.iter().filter_map(|it| it.get(part.parse::<usize>().ok()?));
+            let position = part.parse::<usize>().ok();
+            let placed = values.iter().filter_map(|it| it.get(position?));
             let all = values.iter().flat_map(|it| with_elements(it)).take_while(|_| self.step());
             placed.chain(all.filter_map(|it| it.get(part))).collect()
         })
     }
 
     fn holds(&self, fields: &[&Value], wanted: &Value) -> bool {
+        if !self.walk(wanted) {
+            return false;
+        }
         let Some(members) = wanted.as_object().filter(|_| has_operator(wanted)) else {
-            return fields.contains(&wanted);
+            return fields.iter().any(|&it| self.walk(wanted) && it == wanted);
         };
         members.iter().take_while(|_| self.step()).all(|(name, operand)| {
             let compares = |ways: &[Ordering]| {
                 let values = fields.iter().flat_map(|it| with_elements(it));
                 let pairs =
                     values.flat_map(|it| with_elements(operand).map(move |other| (it, other)));
-                let mut found = pairs.take_while(|_| self.step()).map(|(a, b)| compare(a, b));
+                let mut found =
+                    pairs.take_while(|(_, it)| self.walk(it)).map(|(a, b)| compare(a, b));
                 found.any(|it| it.is_some_and(|it| ways.contains(&it)))
             };
             match Operator::named(name) {
                 Some(Operator::Compares(ways)) => compares(ways),
                 Some(Operator::Differs) => !compares(&[Ordering::Equal]),
                 Some(Operator::Exists) => fields.is_empty() == (*operand == false),
-                Some(Operator::Other) => fields.iter().any(|it| !it.is_object()),
+                Some(Operator::Other) => fields.iter().any(|it| self.step() && !it.is_object()),
                 None => fields.iter().any(|it| self.holds(&self.fields(name, it), operand)),
             }
         })
@@ -235,6 +271,26 @@ mod tests {
         assert!(problem(filter, &[ORDER, object]).unwrap().contains("\"card.ref\""));
         assert_eq!(problem(filter, &[ORDER, name, object]), None);
         assert_eq!(problem(filter, &[ORDER, r#"{"card.ref":1e400}"#]), None);
+    }
+
+    /// Each would be called a mistake at the last document, after a walk through all of it for every other.
+    #[test]
+    fn a_filter_is_charged_for_its_size_at_every_use() {
+        let order = format!(
+            r#"{{"seats":{}}}"#,
+            Value::from_iter((0..10).map(|it| serde_json::json!({"row": it})))
+        );
+        let (dots, list) = (".".repeat(100_000), Value::from_iter(0..20_000));
+        for costly in [
+            format!(r#"{{"seats.row":{{"{dots}":{{"$gt":"x"}}}}}}"#),
+            format!(r#"{{"a{dots}":1}}"#),
+            format!(r#"{{"a":{{"b":{{"$exists":{list}}}}}}}"#),
+        ] {
+            let filter = format!(r#"{{"$or":[{costly},{{"last":1}}]}}"#);
+            let after = |others| [vec![&*order; others], vec![r#"{"last":1}"#]].concat();
+            assert!(problem(&filter, &after(1)).is_some());
+            assert_eq!(problem(&filter, &after(300)), None);
+        }
     }
 
     #[test]
