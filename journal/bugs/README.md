@@ -490,3 +490,8 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [resolver-deletes-ids-too-soon](resolver-deletes-ids-too-soon.md): With a long retention, a resolver deleted ids that a resend needed
 - [resolver-forgets-the-other-coordinators](resolver-forgets-the-other-coordinators.md): Sales with SQL, and the resolver, forgot the coordinators that their client had learnt
 - [wrong-clock-leaves-sql-locked](wrong-clock-leaves-sql-locked.md): A sale from a machine with a wrong clock kept its locks for hours, or for good
+- [leader-speaks-for-a-shard](leader-speaks-for-a-shard.md): A decision leader dropped commits that their shard had not logged
+- [two-filters-stop-the-feed](two-filters-stop-the-feed.md): Two filters stopped a coordinator's large answers
+- [timer-scan-cuts-off-its-shard](timer-scan-cuts-off-its-shard.md): A scan of timers cut a shard off from its coordinators
+- [timer-scan-waits-for-other-keys](timer-scan-waits-for-other-keys.md): A scan of timers waited for keys that it could not list
+- [timer-scan-changes-at-one-snapshot](timer-scan-changes-at-one-snapshot.md): A page of a whole store changed at one snapshot

@@ -64,10 +64,6 @@ impl<V> KeyMap<V> {
         self.records.iter().flat_map(|keys| keys.iter_from(&Key::from_bytes(&[])))
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &V> {
-        self.iter().map(|(_, value)| value)
-    }
-
     /// The entries from `start` to the end of its partition.
     pub fn iter_from<'a>(&'a self, start: &'a [u8]) -> impl Iterator<Item = (&'a Key, &'a V)> {
         let keys = self

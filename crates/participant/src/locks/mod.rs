@@ -152,18 +152,10 @@ impl Locks {
         }
     }
 
-    /// The same for any key at all.
-    pub fn last_of_all_owners_before(&self, at: Timestamp) -> Option<Owner> {
-        let changers = self.changers.values().inspect(|_| work::charge(GLANCE_WORK));
-        changers.filter_map(|it| it.last_owner_before(at)).max()
-    }
-
-    /// The first key from `start` on, in any partition, that a branch may have changed by then.
-    pub fn first_key_owned_before(&self, at: Timestamp, start: &Key) -> Option<Key> {
+    /// Every key of any partition that a branch may have changed by then, with the latest such branch, in no order.
+    pub fn owned_before(&self, at: Timestamp) -> impl Iterator<Item = (&Key, Owner)> {
         let changers = self.changers.iter().inspect(|_| work::charge(GLANCE_WORK));
-        let owned =
-            changers.filter(|(key, it)| *key >= start && it.last_owner_before(at).is_some());
-        owned.map(|(key, _)| key).min().cloned()
+        changers.filter_map(move |(key, it)| Some((key, it.last_owner_before(at)?)))
     }
 
     /// Whether no branch has any claim on the key.

@@ -128,7 +128,9 @@ impl SnapshotRead {
     /// For a read that has waited long. Most waits are shorter than a page that is read in vain.
     /// Returns whether it has something to try.
     pub fn lose_patience(&mut self) -> bool {
-        self.is_impatient = self.queries.get(self.settled).is_some_and(|it| it.as_scan().is_some());
+        let is_paged =
+            |it: &Query| it.as_scan().is_some() || matches!(it, Query::Timers(_) | Query::Store(_));
+        self.is_impatient = self.queries.get(self.settled).is_some_and(is_paged);
         self.is_impatient
     }
 
@@ -169,8 +171,11 @@ impl SnapshotRead {
             work::charge(SPAN_WORK);
             let from = self.settled_until.as_ref();
             let (blocker, rest) = match query {
+                // Its page finds out what it needs. Waiting first only spares reading that in vain.
                 query if query.as_store_scan().is_some() => {
-                    (locks.last_of_all_owners_before(self.snapshot), None)
+                    let page = StorePage::new(query, self.snapshot, &self.slots);
+                    let held = page.held_keys(self.snapshot, locks, view).map(|(_, owner)| owner);
+                    (held.max().filter(|_| !self.is_impatient), None)
                 }
                 query => match view.setup.store.span(query) {
                     Span::From(start, end) if self.is_impatient => {
@@ -214,21 +219,21 @@ impl SnapshotRead {
         while let Some(query) = self.queries.get(self.answered) {
             if query.as_store_scan().is_some() {
                 let begin = || {
-                    Box::new(
-                        StorePage::new(query, self.snapshot, &self.slots).watching(self.now, locks),
-                    )
+                    let page = StorePage::new(query, self.snapshot, &self.slots);
+                    Box::new(page.watching(self.now, locks, view))
                 };
                 if self.exporting.is_none() {
                     self.tally_before_page = self.tally;
                 }
                 let page = self.exporting.get_or_insert_with(begin);
-                let answer = page.answer(view, &mut self.tally)?;
-                if let Some(key) = page.unsettled().filter(|_| !self.is_stale) {
+                let answer = page.answer(view, &mut self.tally);
+                let has_ended = matches!(answer, Ok(_) | Err(Stop::TooLarge));
+                if let Some(key) = page.unsettled(self.is_stale).filter(|_| has_ended) {
                     let owner = locks.changer(key).and_then(|it| it.last_owner_before(self.now));
                     (self.exporting, self.tally) = (None, self.tally_before_page);
                     return Ok(owner.map_or(Progress::Paused, |it| Progress::WaitsFor(it.ticket)));
                 }
-                codec::encode_into(&answer, &mut self.answers);
+                codec::encode_into(&answer?, &mut self.answers);
                 self.is_stale |= page.is_stale;
                 self.returned_bytes += page.returned_bytes;
                 if self.returned_bytes > view.setup.topology.limits().answer_bytes {

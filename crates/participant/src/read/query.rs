@@ -200,7 +200,13 @@ impl Reading {
             self.new_row = Some(key.clone());
         }
         match &mut self.answer {
-            Answer::Timers(page) => page.items.push(timer_item(view.setup.store, key, &found)),
+            Answer::Timers(page) => {
+                let item = timer_item(view.setup.store, key, &found);
+                // Each item repeats that name.
+                work::charge(view::BYTE_WORK * item.partition.len() as Work);
+                self.returned_bytes += item.partition.len();
+                page.items.push(item);
+            }
             answer => view.setup.store.collect(answer, key::split(key).1, found),
         }
     }

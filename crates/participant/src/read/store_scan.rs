@@ -1,4 +1,6 @@
-//! One page of a whole store, or of its timers, a slice at a time. Every commit up to its snapshot must be in the table before it begins.
+//! One page of a whole store, or of its timers, a slice at a time. It counts only if it has no [unsettled](StorePage::unsettled) key.
+//!
+//! Where it ends, and its cursor, follow from the rows that its snapshot sees. Only [`MOST_ROWS`] does not.
 
 use std::{mem, ops::Range};
 
@@ -7,16 +9,18 @@ use ledgerline_model::{Answer, Page, Query, Timestamp, timer};
 use ledgerline_protocol::work::{self, Work};
 use ledgerline_storage::table::family_of;
 
-use crate::locks::Locks;
+use crate::locks::{Locks, Owner};
 use crate::mvcc::view::{self, Tally, View};
 use crate::mvcc::{key, version::AsOf};
 use crate::read::query::timer_item;
 use crate::{Exported, Found, Key, Stop};
 
 const ROW_WORK: Work = 150;
-/// A page ends after so many rows, even if the snapshot sees none of them.
-const MOST_ROWS: usize = 200_000;
-/// After so many rows of a partition that is not wanted, it seeks the next.
+/// A page ends after so many rows that its snapshot sees, wanted or not.
+const MOST_VISIBLE_ROWS: usize = 200_000;
+/// And after so many in all, or an export under an old pin could time out on the same page for ever.
+const MOST_ROWS: usize = 1_000_000;
+/// After so many rows in a row that are not wanted, it seeks the next partition.
 const ROWS_PASSED: usize = 64;
 /// Some families in memory are newer than the snapshot, and give no item.
 const SPARE_FAMILIES: usize = 1_024;
@@ -29,21 +33,27 @@ pub struct StorePage {
     /// Where it goes on, and the last family of its part.
     next: Key,
     last_family: u64,
-    /// The lowest families that are in memory, from so many shares of them. It stops before any that is left out.
+    /// Where the next page would begin. No row from there up to `next` is visible.
+    end: Key,
+    /// The next families that are in memory, from so many shares of them. It lists more at the first that is left out.
     families: Vec<u64>,
     shares: usize,
     left_out: Option<u64>,
     /// The search among the versions of `next`, if it was paused.
     search: Option<AsOf>,
     rows: usize,
+    visible_rows: usize,
+    /// The visible rows that were not wanted, since the last that was or the last seek.
+    passed: usize,
     items: Items,
     /// What the rows that it has examined count as, listed or not.
     page_bytes: usize,
     pub returned_bytes: usize,
     /// A row that it has passed has changed since the snapshot.
     pub is_stale: bool,
-    /// The first key that an undecided branch held when it began.
-    unsettled: Option<Key>,
+    /// The first wanted keys that undecided branches held when it began, and may change by its snapshot and by now.
+    held_at_snapshot: Option<Key>,
+    held_now: Option<Key>,
 }
 
 enum Items {
@@ -54,7 +64,7 @@ enum Items {
 
 enum Walk {
     Skipping,
-    Full,
+    Stopped,
     Ended,
 }
 
@@ -65,18 +75,22 @@ impl StorePage {
         let (mut cursor, hashes) = (scan.cursor(), scan.hashes());
         let (slots, mut from) = cursor.enter(owned);
         from.resize(from.len().max(size_of::<u64>()), 0);
+        let next = Key::from_bytes(&from).max(Key::from_bytes(&hashes.start().to_be_bytes()));
         Self {
             snapshot,
             limit: scan.limit as usize,
             cursor,
             slots,
-            next: Key::from_bytes(&from).max(Key::from_bytes(&hashes.start().to_be_bytes())),
+            end: next.clone(),
+            next,
             last_family: *hashes.end(),
             families: Vec::new(),
             shares: 0,
             left_out: None,
             search: None,
             rows: 0,
+            visible_rows: 0,
+            passed: 0,
             items: match query {
                 Query::Timers(scan) => Items::Timers(Vec::new(), scan.failed),
                 _ => Items::Rows(Vec::new()),
@@ -84,19 +98,34 @@ impl StorePage {
             page_bytes: 0,
             returned_bytes: 0,
             is_stale: false,
-            unsettled: None,
+            held_at_snapshot: None,
+            held_now: None,
         }
     }
 
-    /// For a page that must say whether it is stale at that later time.
-    pub fn watching(self, later: Timestamp, locks: &Locks) -> Self {
-        let first = || locks.first_key_owned_before(later, &self.next);
-        Self { unsettled: (later > self.snapshot).then(first).flatten(), ..self }
+    /// Those that it could come to and would want, and that a branch may have changed by then.
+    pub fn held_keys<'a>(
+        &self,
+        at: Timestamp,
+        locks: &'a Locks,
+        view: &View,
+    ) -> impl Iterator<Item = (&'a Key, Owner)> {
+        locks.owned_before(at).filter(|&(key, _)| {
+            let is_ahead = *key >= self.next && family_of(key) <= self.last_family;
+            is_ahead && self.role_of(key, view) != Exported::Not
+        })
     }
 
-    /// Once it is answered, a key of its range that may have made it stale unseen.
-    pub fn unsettled(&self) -> Option<&Key> {
-        self.unsettled.as_ref().filter(|it| !self.is_stale && family_of(it) <= self.last_family)
+    /// It must say whether it is stale at that later time. To be called in the slice in which it begins.
+    pub fn watching(self, now: Timestamp, locks: &Locks, view: &View) -> Self {
+        let first = |at| self.held_keys(at, locks, view).map(|(key, _)| key).min().cloned();
+        Self { held_at_snapshot: first(self.snapshot), held_now: first(now), ..self }
+    }
+
+    /// Once it has ended, a key of its range that may have changed it, or made it stale, unseen.
+    pub fn unsettled(&self, is_read_stale: bool) -> Option<&Key> {
+        let may_make_stale = self.held_now.as_ref().filter(|_| !is_read_stale && !self.is_stale);
+        self.held_at_snapshot.as_ref().or(may_make_stale)
     }
 
     /// About how much memory it holds.
@@ -109,18 +138,25 @@ impl StorePage {
     }
 
     pub fn answer(&mut self, view: &mut View, tally: &mut Tally) -> Result<Answer, Stop> {
-        self.list_families(view)?;
         let next_key = loop {
+            self.list_families(view)?;
             let families = mem::take(&mut self.families);
             let walked = self.walk(&families, view, tally);
             self.families = families;
             match walked? {
                 Walk::Skipping => view.pause_if_due()?,
-                Walk::Full => break Some(self.next.clone()),
-                Walk::Ended => break self.left_out.map(|it| Key::from_bytes(&it.to_be_bytes())),
+                _ if self.is_full(view) => break Some(self.end.clone()),
+                Walk::Stopped => break Some(self.next.clone()),
+                Walk::Ended => {
+                    let Some(family) = self.left_out.take() else { break None };
+                    (self.next, self.shares) = (Key::from_bytes(&family.to_be_bytes()), 0);
+                    self.families.clear();
+                }
             }
         };
-        self.unsettled.take_if(|it| next_key.as_ref().is_some_and(|next| next <= it));
+        for held in [&mut self.held_at_snapshot, &mut self.held_now] {
+            held.take_if(|it| next_key.as_ref().is_some_and(|next| next <= it));
+        }
         let next = self.cursor.clone().leave(next_key.as_deref());
         Ok(match &mut self.items {
             Items::Rows(rows) => Answer::Rows(Page { items: mem::take(rows), next }),
@@ -130,20 +166,21 @@ impl StorePage {
 
     /// A family that comes into memory later has nothing there that the snapshot sees.
     fn list_families(&mut self, view: &View) -> Result<(), Stop> {
-        // Most partitions have no timer, so a page of those looks at as many as the largest page of rows would.
+        // Most partitions have no timer, so a page of those lists as many as the largest page of rows would.
+        // So does one that has found few of them visible.
         let items = match self.items {
-            Items::Rows(_) => self.limit,
-            Items::Timers(..) => view.setup.topology.limits().page_items as usize,
+            Items::Rows(_) if self.rows == 0 => self.limit,
+            _ => view.setup.topology.limits().page_items as usize,
         };
         let most = items + SPARE_FAMILIES;
         while let Some(share) = view.table.families_in_memory(self.shares) {
-            let wanted = family_of(&self.next)..=self.last_family;
+            let wanted = family_of(&self.next)..=self.last_listed();
             self.families.extend(share.filter(|it| wanted.contains(it)));
             work::charge(4 * self.families.len() as Work);
             self.families.sort();
             self.families.dedup();
             if let Some(&family) = self.families.get(most) {
-                (self.left_out, self.last_family) = (Some(family), family - 1);
+                self.left_out = Some(family);
                 self.families.truncate(most);
             }
             self.shares += 1;
@@ -152,33 +189,43 @@ impl StorePage {
         Ok(())
     }
 
+    fn last_listed(&self) -> u64 {
+        self.left_out.map_or(self.last_family, |it| it - 1)
+    }
+
     fn walk(&mut self, families: &[u64], view: &mut View, tally: &mut Tally) -> Result<Walk, Stop> {
         let before = work::spent();
-        let (mut rows, mut passed) = (view.table.seek_across(&self.next, families)?, 0);
+        let (mut rows, mut foreign) = (view.table.seek_across(&self.next, families)?, 0);
         view.extend_slice(work::spent() - before);
-        while let Some((key, row)) = rows.row().filter(|it| family_of(it.0) <= self.last_family) {
+        while let Some((key, row)) = rows.row().filter(|it| family_of(it.0) <= self.last_listed()) {
             work::charge(ROW_WORK);
             let key = Key::from_bytes(key);
             self.search.take_if(|_| key != self.next);
             self.next = key.clone();
             let role = self.role_of(&key, view);
-            // A store may have millions of rows between two timers.
-            let may_end = role == Exported::AsItem || matches!(self.items, Items::Timers(..));
-            if may_end && self.is_full(view) {
-                return Ok(Walk::Full);
+            if role != Exported::AsDetail && (self.is_full(view) || self.rows >= MOST_ROWS) {
+                return Ok(Walk::Stopped);
             }
-            if role != Exported::Not && self.slots.contains(&key::slot_of(&key)) {
-                if let Some(found) = self.visible(&key, row, view)? {
-                    self.take(&key, found, view, tally)?;
-                }
-                passed = 0;
-            } else if passed == ROWS_PASSED {
-                self.next = self.next_wanted(&key);
+            let is_own =
+                !key.starts_with(&key::SCHEDULE) && self.slots.contains(&key::slot_of(&key));
+            let found = if is_own { self.visible(&key, role, row, view)? } else { None };
+            let is_visible = found.is_some();
+            match found {
+                Some(_) if role == Exported::Not => self.passed += 1,
+                Some(found) => self.take(&key, found, view, tally)?,
+                None => {}
+            }
+            foreign = if is_own { 0 } else { foreign + 1 };
+            let skips = self.passed.max(foreign) == ROWS_PASSED;
+            self.next = if skips { self.next_wanted(&key) } else { key.clone().then(&[0]) };
+            self.rows += 1;
+            if is_visible {
+                (self.end, self.visible_rows) = (self.next.clone(), self.visible_rows + 1);
+                self.passed %= ROWS_PASSED;
+            }
+            if skips {
                 return Ok(Walk::Skipping);
-            } else {
-                passed += 1;
             }
-            (self.next, self.rows) = (key.clone().then(&[0]), self.rows + 1);
             rows.skip(&key)?;
             view.pause_if_due()?;
         }
@@ -213,7 +260,7 @@ impl StorePage {
     ) -> Result<(), Stop> {
         let ((partition, name), store) = (key::split(key), view.setup.store);
         let bytes = partition.len() + tally.examine(key, &found.value)?;
-        self.page_bytes += bytes;
+        (self.page_bytes, self.passed) = (self.page_bytes + bytes, 0);
         if self.lists(&found, view) {
             self.returned_bytes += bytes;
             match &mut self.items {
@@ -239,12 +286,13 @@ impl StorePage {
         };
         items >= self.limit
             || self.page_bytes > view.setup.topology.limits().page_bytes
-            || self.rows >= MOST_ROWS
+            || self.visible_rows >= MOST_VISIBLE_ROWS
     }
 
     fn visible<'r>(
         &mut self,
         key: &Key,
+        role: Exported,
         row: &'r [u8],
         view: &mut View,
     ) -> Result<Option<Found<'r>>, Stop> {
@@ -254,6 +302,9 @@ impl StorePage {
         }
         let mut as_of = search.unwrap_or(AsOf::new(self.snapshot));
         let found = view.as_of(key, &mut as_of).inspect_err(|_| self.search = Some(as_of))?;
+        if role == Exported::Not {
+            return Ok(found);
+        }
         let now = newest.found().filter(|it| self.lists(it, view));
         self.is_stale |= match (found.as_ref().filter(|it| self.lists(it, view)), now) {
             (Some(then), Some(now)) => view.setup.store.shows_versions() || then.value != now.value,

@@ -8,6 +8,7 @@ use ledgerline_model::{Answer, Query, Read, ReadRequest, Rejection, Timestamp, t
 use ledgerline_protocol::{Request, Response};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
+use crate::stale_pages::cart;
 use crate::{C0, C1, C2, Script};
 
 fn balance_before(before: Timestamp) -> Read {
@@ -78,6 +79,22 @@ fn a_past_balance_waits_for_a_transfer_whose_outcome_the_shard_has_not_heard() -
     for (before, balance) in [(later.snapshot, 12), (midnight, 7)] {
         let found = script.read_one(balance_before(before))?;
         ensure!(found == Answer::Balance(Some(balance)), "{found:?}");
+    }
+    script.finish()
+}
+
+#[test]
+fn each_listed_timer_counts_its_partitions_name_towards_the_size_of_an_answer() -> Result<()> {
+    let (mut script, partition) = (Script::new(), "x".repeat(512));
+    script.commit(C2, (0..100).map(|it| cart(&partition, &it.to_string())).collect())?;
+    let scan =
+        timer::Scan { partition: Some(partition.into()), failed: None, after: None, limit: 100 };
+    for (pages, fits) in [(70, true), (200, false)] {
+        match script.ask_for(vec![ops::read(Query::Timers(scan.clone().into())); pages]) {
+            Some(Response::Read(_)) if fits => {}
+            Some(Response::Rejected(_)) if !fits => {}
+            other => bail!("{pages} pages got {:.200}", format!("{other:?}")),
+        }
     }
     script.finish()
 }

@@ -3,11 +3,12 @@
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::{
-    Basis, Condition, Outcome, Query, Read, ReadRequest, Scan, StoreKind, Transaction, kv,
+    Basis, Condition, Outcome, Query, Read, ReadRequest, Scan, StoreKind, Transaction, kv, timer,
 };
 use ledgerline_protocol::Response;
 use ledgerline_sim::{clients::ops, ms};
 
+use crate::stale_pages::{cart, first_rows, first_timers, page};
 use crate::{C0, C2, LOST_TRACK, Script};
 
 fn row(name: &str) -> Result<Vec<Read>> {
@@ -71,6 +72,35 @@ fn a_page_waits_only_for_the_keys_that_it_depends_on() -> Result<()> {
         ensure!(is_answered == (limit == 2), "{limit} rows, with reverse={reverse}, got {told:?}");
     }
     script.finish()
+}
+
+#[test]
+fn a_page_of_timers_or_of_a_store_waits_only_for_the_keys_that_it_could_list() -> Result<()> {
+    let of_block = |limit| {
+        let (partition, failed, after) = (Some("block".into()), None, None);
+        Query::Timers(timer::Scan { partition, failed, after, limit }.into())
+    };
+    for (in_doubt, is_timer) in
+        [(cart("block", "4"), true), (ops::take("block", "4", "bob"), false)]
+    {
+        let mut script = Script::with_two_decision_groups();
+        let stock =
+            ["1", "2", "3", "5"].map(|it| [cart("block", it), ops::take("block", it, "ann")]);
+        script.commit(C0, stock.concat())?;
+        let sale = script.led_by(C2, vec![in_doubt]);
+        script.leave_in_doubt(sale)?;
+        for limit in [2, 4] {
+            let queries =
+                [(of_block(limit), true), (first_timers(limit), true), (first_rows(limit), false)];
+            for (query, lists_timers) in queries {
+                let told = page(&mut script, "seats", query.clone(), None);
+                let must_wait = limit == 4 && lists_timers == is_timer;
+                ensure!(told.is_err() == must_wait, "{query:?} got {told:?}");
+            }
+        }
+        script.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

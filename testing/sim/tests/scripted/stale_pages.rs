@@ -2,19 +2,39 @@
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::export::StoreScan;
-use ledgerline_model::{Answer, Query, Read, ReadRequest, ReadResponse, Timestamp};
+use ledgerline_model::{Answer, Op, Query, Read, ReadRequest, ReadResponse, Timestamp, timer};
 use ledgerline_protocol::{ReadPlan, Request, RequestId, Response};
 use ledgerline_sim::{clients::ops, ms};
 
-use crate::{C1, C2, Script};
+use crate::{C0, C2, Script};
+
+pub fn first_rows(limit: u32) -> Query {
+    Query::Store(StoreScan { part: 0, parts: 1, after: None, limit }.into())
+}
+
+pub fn first_timers(limit: u32) -> Query {
+    Query::Timers(timer::Scan { partition: None, failed: None, after: None, limit }.into())
+}
+
+pub fn cart(partition: &str, key: &str) -> Op {
+    ops::set_timer(partition, key, 900_000, vec![ops::put(partition, key, "lapsed")], key)
+}
+
+fn scan(script: &mut Script, store: &str, snapshot: Option<Timestamp>) -> Result<ReadResponse> {
+    page(script, store, first_rows(2), snapshot)
+}
 
 /// The history knows no such pages, so this goes past it.
-fn scan(script: &mut Script, store: &str, snapshot: Option<Timestamp>) -> Result<ReadResponse> {
-    let query = Query::Store(StoreScan { part: 0, parts: 1, after: None, limit: 2 }.into());
+pub fn page(
+    script: &mut Script,
+    store: &str,
+    query: Query,
+    snapshot: Option<Timestamp>,
+) -> Result<ReadResponse> {
     let request = ReadRequest { snapshot, reads: vec![Read { store: store.into(), query }] };
     let (plan, until) =
         (ReadPlan::new(&script.setup.topology, &request)?, script.now() + ms(6_000));
-    script.cluster.submit(C1, RequestId(1 << 40), Request::Read(plan), ms(5_000), ms(0));
+    script.cluster.submit(C0, RequestId(1 << 40), Request::Read(plan), ms(5_000), ms(0));
     match script.cluster.run_until(until).and_then(|it| it.1).map(Response::decoded) {
         Some(Response::Read(response)) => Ok(response),
         other => bail!("{other:?}"),
@@ -37,6 +57,27 @@ fn a_write_within_the_page_makes_it_stale_even_before_the_shard_hears_its_outcom
         script.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_page_ends_where_it_did_whatever_is_written_after_its_snapshot() -> Result<()> {
+    let mut script = Script::new();
+    let partitions = Vec::from_iter((0..6).map(|it| format!("p{it}")));
+    let stock = partitions.iter().flat_map(|it| [cart(it, "cart"), ops::put(it, "a", "free")]);
+    script.commit(C2, stock.collect())?;
+    let snapshot = Some(scan(&mut script, "seats", None)?.snapshot);
+    let pages = |script: &mut Script| -> Result<Vec<_>> {
+        let queries = [3, 6, 7].into_iter().flat_map(|it| [first_rows(it), first_timers(it)]);
+        queries.map(|it| Ok(page(script, "seats", it, snapshot)?.results)).collect()
+    };
+    let before = pages(&mut script)?;
+    for first in (0..24_000).step_by(2_000) {
+        let rows = (first..first + 2_000).map(|it| ops::put(&format!("{it:x}"), "k", ""));
+        script.commit_unlogged(C2, rows.collect())?;
+    }
+    let after = pages(&mut script)?;
+    ensure!(after == before, "{before:?} became {after:?}");
+    script.finish()
 }
 
 #[test]

@@ -114,7 +114,10 @@ impl Model {
                     let item = is_listed.then_some(timer::Item { partition, key, state, version });
                     Row { cursor, bytes, item }
                 });
-                self.page(rows, scan.limit, Answer::Timers)
+                let reading = self.page(rows, scan.limit, Answer::Timers);
+                let Answer::Timers(page) = &reading.answer else { unreachable!("it is wrapped") };
+                let returned = reading.returned + page.items.len() * partition.len();
+                Reading { returned, ..reading }
             }
             // The shard goes back from the present balance. This adds up from the opening.
             Query::PastBalance(past) => {
