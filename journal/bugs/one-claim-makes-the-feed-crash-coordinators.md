@@ -24,6 +24,8 @@ The check of stored documents in debug builds allows the name too.
 | Allow the name in all documents | Programs in Rust that read them with the same library would then misread what any buyer can write. |
 
 **Tests.** `crates/api/src/tests/stored.rs`, and `a_list_may_have_just_the_names_that_a_document_may` in `crates/model/src/claim.rs`.
+`tests/test_reserved_name.py` opens a cluster and an archive in which 0.4 committed such claims. `tests/test_awkward_text.py` sends seeded awkward text in every field of every operation, alone,
+in batches and over gRPC, and takes it through reads, both feeds, exports, restores and a replay of `undone.jsonl`. `LEDGERLINE_TEXT_SEED` gives it other text.
 
 **Cost.** `Verbatim` relies on how `serde_json` marks a raw value, which is not a promised interface, so its own tests guard an upgrade of that library.
 An order that already has the name cannot be sent back unchanged: a put of it, its line of `undone.jsonl` and a resend of its claim get 400, which names the field. A lookup still gives the claim's outcome.

@@ -137,4 +137,5 @@ def main() -> None:
         print(f"{archive}: {archive.stat().st_size:,} bytes, {expected['sales']} sales")
 
 
-main()
+if __name__ == "__main__":
+    main()
