@@ -6,7 +6,8 @@
 //! - A commit whose shard was congested is *held off* for a moment. A leader refuses it at once, so a client that
 //!   resends at once would fill that leader's thread, and stop the sales of every shard.
 //!
-//! It is a Bloom filter in two generations. A false positive only has a commit wait like a resend.
+//! It is a Bloom filter in two generations. A false positive has a commit wait like a resend, for seconds, so each id
+//! marks two words: with one, even a small crowd would now and then take in a newcomer.
 //! `journal/first-tries-first.md` has the measurements.
 
 use std::sync::OnceLock;
@@ -19,7 +20,7 @@ use ledgerline_protocol::Moment;
 pub const OF_A_CROWD: Duration = Duration::from_secs(2);
 /// A leader then hears a held-off id about as often as from a client that pauses for as long as it is asked to.
 pub const OF_CONGESTION: Duration = Duration::from_millis(500);
-/// Of one generation. The two take 4 MiB, and mistake about one id in a hundred beside a crowd of half a million.
+/// Of one generation. The two take 4 MiB, and mistake about one id in 20,000 beside a crowd of half a million.
 const WORDS: usize = 1 << 18;
 
 /// A transaction's id, as it was sent.
@@ -47,22 +48,25 @@ impl Refusals {
 
     pub fn contains(&self, id: Id, now: Moment) -> bool {
         !self.is_empty(now) && {
-            let (words, bits) = self.place_of(id, now.0 / self.generation_us);
-            words.iter().any(|it| it.load(Relaxed) & bits == bits)
+            let places = self.places_of(id, now.0 / self.generation_us);
+            let is_in =
+                |at: usize| places.iter().all(|(it, bits)| it[at].load(Relaxed) & bits == *bits);
+            is_in(0) || is_in(1)
         }
     }
 
     pub fn insert(&self, id: Id, now: Moment) {
         let generation = now.0 / self.generation_us;
-        let (words, bits) = self.place_of(id, generation);
-        words[generation as usize % 2].fetch_or(bits, Relaxed);
+        for (words, bits) in self.places_of(id, generation) {
+            words[generation as usize % 2].fetch_or(bits, Relaxed);
+        }
         if self.empty_from.load(Relaxed) < generation + 2 {
             self.empty_from.fetch_max(generation + 2, Relaxed);
         }
     }
 
     /// Whoever comes first in a generation clears it.
-    fn place_of(&self, id: Id, generation: u64) -> (&[AtomicU64; 2], u64) {
+    fn places_of(&self, id: Id, generation: u64) -> [(&[AtomicU64; 2], u64); 2] {
         let words = self.words.get_or_init(|| (0..WORDS).map(|_| Default::default()).collect());
         if self.current.load(Relaxed) < generation {
             let last = self.current.fetch_max(generation, Relaxed);
@@ -70,9 +74,11 @@ impl Refusals {
                 words.iter().for_each(|it| it[stale as usize % 2].store(0, Relaxed));
             }
         }
-        let hash = self.hasher.hash_one(u128::from_le_bytes(id));
-        let bits = [40, 46, 52, 58].iter().fold(0, |bits, at| bits | 1 << (hash >> at & 63));
-        (&words[hash as usize % WORDS], bits)
+        [0_u8, 1].map(|place| {
+            let hash = self.hasher.hash_one((u128::from_le_bytes(id), place));
+            let bits = [40, 46, 52, 58].iter().fold(0, |bits, at| bits | 1 << (hash >> at & 63));
+            (&words[hash as usize % WORDS], bits)
+        })
     }
 }
 
@@ -89,7 +95,7 @@ mod tests {
         };
         (0..CROWD).for_each(|id| refusals.insert(id.to_be_bytes(), now));
         assert_eq!(known(0..CROWD, now + OF_A_CROWD), CROWD);
-        assert!(known(CROWD..2 * CROWD, now + OF_A_CROWD) < CROWD / 100);
+        assert!(known(CROWD..2 * CROWD, now + OF_A_CROWD) < CROWD / 5_000);
         refusals.insert(CROWD.to_be_bytes(), now + 2 * OF_A_CROWD);
         assert_eq!(known(0..CROWD, now + 2 * OF_A_CROWD), 0);
     }
