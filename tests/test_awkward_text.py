@@ -39,12 +39,6 @@ class Texts(random.Random):
         text = "".join(self.choices(PIECES, k=self.choice([1, 1, 1, 2, 3, 200])))
         return text.encode()[:most_bytes].decode(errors="ignore")
 
-    def name(self):
-        """Few are reserved, so that most sales commit."""
-        while (name := self.text()).startswith(RESERVED) and self.random() < 0.7:
-            pass
-        return name
-
     def value(self, depth=2):
         match self.randrange(4 if depth else 2):
             case 0:
@@ -56,7 +50,7 @@ class Texts(random.Random):
         return self.members(depth)
 
     def members(self, depth=2):
-        return {self.name(): self.value(depth - 1) for _ in range(self.randrange(3))}
+        return {self.text(): self.value(depth - 1) for _ in range(self.randrange(3))}
 
 
 def op(name, partition=None, key=None, **fields):
@@ -80,7 +74,7 @@ class Sale:
         key, value, memo, currency = texts.text(), texts.text(), texts.text(), texts.text(16)
         counter, gone, patched = (texts.text(500) + it for it in ("+c", "+g", "+p"))
         free, sold, seat = texts.text(250) + "f", texts.text(250) + "s", texts.text(60) + "-1"
-        field, order, patch, other = texts.name(), texts.members(), texts.members(), texts.value()
+        field, order, patch, other = texts.text(), texts.members(), texts.members(), texts.value()
         order.pop(field, None)
         later = [op("doc.put", place, key, body=other), op("kv.put", place, key, value=memo)]
         self.stock = [op("kv.put", block, seat, value=free)]

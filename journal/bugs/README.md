@@ -495,3 +495,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [timer-scan-cuts-off-its-shard](timer-scan-cuts-off-its-shard.md): A scan of timers cut a shard off from its coordinators
 - [timer-scan-waits-for-other-keys](timer-scan-waits-for-other-keys.md): A scan of timers waited for keys that it could not list
 - [timer-scan-changes-at-one-snapshot](timer-scan-changes-at-one-snapshot.md): A page of a whole store changed at one snapshot
+- [a-peers-answer-stops-a-coordinator](a-peers-answer-stops-a-coordinator.md): A peer's answer or a logged entry could stop a coordinator
+- [newcomer-is-taken-for-a-resend](newcomer-is-taken-for-a-resend.md): A newcomer was taken for a resend

@@ -12,6 +12,8 @@ use utoipa::ToSchema;
 use crate::limits::costly::NoRoom;
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
+/// It does not quote the answer, which the caller may not be allowed to see.
+pub const WRONG_KIND: &str = "it is for another kind of request";
 
 /// An RFC 9457 problem. With a 4xx status, the request changed nothing.
 #[derive(Debug, Serialize, ToSchema)]
@@ -90,7 +92,7 @@ impl From<Response> for Problem {
         match response {
             Response::Rejected(rejection) => rejection.into(),
             Response::Unavailable(cause) => Self::new(status_of(cause), cause),
-            other => unreachable!("the node answered another kind of request: {other:?}"),
+            _ => Self::garbled(WRONG_KIND),
         }
     }
 }

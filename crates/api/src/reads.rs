@@ -82,11 +82,12 @@ impl Api {
                 rest.iter().take(STAMPS_AT_ONCE).map(|it| it.timestamp).collect();
             let question = Request::Date(DateQuestion::DatesOf(stamps));
             let dates = match self.node.call(question, deadline - Instant::now()).await {
-                Response::Dates(dates) => dates,
-                other => return other,
+                Response::Dates(dates) if (1..=rest.len()).contains(&dates.len()) => dates,
+                other @ (Response::Rejected(_) | Response::Unavailable(_)) => return other,
+                _ => return Response::Unavailable(Unavailable::TimedOut),
             };
             for (entry, unix_s) in rest.iter_mut().zip(&dates) {
-                entry.time = unix_s.map(|it| Date(it * 1_000));
+                entry.time = unix_s.map(|it| Date(it.saturating_mul(1_000)));
                 entry.app = entry.app.take().map(|it| self.keyring.name_of(&it).unwrap_or(it));
             }
             rest = &mut rest[dates.len()..];

@@ -20,6 +20,8 @@ use crate::{Api, auth::caller::Caller};
 /// An explanation takes a message to each coordinator. So only 50 spans a second get children, and so many wait.
 const EXPLAIN_EVERY: Duration = Duration::from_millis(20);
 const UNEXPLAINED: usize = 64;
+/// Other nodes say how long the steps took.
+const LONGEST_STEP: Duration = Duration::from_hours(24);
 
 static EXPORT: OnceLock<Export> = OnceLock::new();
 
@@ -113,7 +115,7 @@ pub async fn add_steps(api: Api) {
             let detail = KeyValue::new("ledgerline.detail", step.detail);
             let builder = tracer.span_builder(step.step.as_str()).with_attributes([detail]);
             let mut span = builder.with_start_time(began).start_with_context(tracer, &parent);
-            began += Duration::from_secs_f64(step.ms / 1e3);
+            began += Duration::from_micros((step.ms * 1e3) as u64).min(LONGEST_STEP);
             span.end_with_timestamp(began);
         }
         tokio::time::sleep(EXPLAIN_EVERY).await;

@@ -191,12 +191,6 @@ impl Coordinator {
             return self.handle_resolves(from, *resolves, timeout);
         }
         let (caller, shared) = (Caller(from, id), &mut self.shared);
-        // The gateway has a later layout. It sends the request again, and this node will have caught up.
-        if let Request::Commit(plan) = &request
-            && plan.is_ahead_of(&shared.topology)
-        {
-            return Ok(());
-        }
         match (gateway::group_for(&request, &shared.topology), &mut self.catalog) {
             (Some(Topology::CATALOG), Some(catalog)) => {
                 catalog.handle(caller, request, timeout, shared)

@@ -56,7 +56,7 @@ impl Backlog {
     /// Takes the next transactions, and moves the cursor past them. It gives at `most` so many, and ends with
     /// the one that reaches so many bytes. Each is encoded at once, while it is in the processor's cache.
     ///
-    /// `None` if it needs a later layout.
+    /// `None` if it needs a later layout, or a replica has sent what cannot be decoded.
     pub fn take_page<T>(
         mut self,
         layout: &Layout,
@@ -65,15 +65,14 @@ impl Backlog {
         encode: impl Fn(Committed) -> T,
     ) -> Option<(Vec<T>, Self)> {
         self.after = self.groups.iter().map(|it| it.through).min()?;
-        let mut firsts = Vec::from_iter(self.groups.iter().map(Fetched::first));
+        let mut firsts = self.groups.iter().map(Fetched::first).collect::<Option<Vec<_>>>()?;
         let (mut page, mut bytes) = (Vec::new(), 0);
         while let Some((group, first)) =
             self.groups.iter_mut().zip(&mut firsts).min_by_key(|(_, first)| **first)
             && *first <= self.after
         {
-            let commits = &group.pages[0].commits;
-            let (commit, rest) =
-                codec::decode_first::<LoggedCommit>(commits).expect("a coordinator sent it");
+            let commits = &group.pages.front()?.commits;
+            let (commit, rest) = codec::decode_first::<LoggedCommit>(commits).ok()?;
             let committed = commit.assemble_within(layout, &wanted, prefix)?;
             page.extend(Some(committed).filter(|it| !it.ops.is_empty()).map(&encode));
             let length = commits.len() - rest.len();
@@ -83,7 +82,7 @@ impl Backlog {
             }
             drop(commit);
             group.skip(length);
-            *first = group.first();
+            *first = group.first()?;
         }
         Some((page, self))
     }
@@ -97,9 +96,9 @@ impl Fetched {
     }
 
     /// The timestamp of its first commit, or else the highest there is.
-    fn first(&self) -> Timestamp {
-        self.pages.front().map_or(Timestamp::MAX, |page| {
-            codec::decode::<(TxnId, Timestamp)>(&page.commits).expect("a coordinator sent it").1
+    fn first(&self) -> Option<Timestamp> {
+        self.pages.front().map_or(Some(Timestamp::MAX), |page| {
+            codec::decode::<(TxnId, Timestamp)>(&page.commits).ok().map(|it| it.1)
         })
     }
 

@@ -60,7 +60,7 @@ impl Seat {
 
     pub fn key(&self) -> Text {
         let mut digits = [b'0'; limits::SEAT_DIGITS];
-        let digits = &mut digits[..self.digits.into()];
+        let digits = &mut digits[..self.width()];
         digits.iter_mut().rfold(self.number, |rest, digit| {
             *digit += (rest % 10) as u8;
             rest / 10
@@ -73,7 +73,12 @@ impl Seat {
     /// The seat that is so many further on. `None` if its number would need more digits.
     pub fn plus(&self, seats: u64) -> Option<Self> {
         let number = self.number.checked_add(seats)?;
-        (number < 10_u64.pow(self.digits.into())).then(|| Self { number, ..self.clone() })
+        (number < 10_u64.pow(self.width() as u32)).then(|| Self { number, ..self.clone() })
+    }
+
+    /// A seat that has come from another node may claim any.
+    fn width(&self) -> usize {
+        limits::SEAT_DIGITS.min(self.digits.into())
     }
 
     /// The reverse of [`plus`](Self::plus).

@@ -16,7 +16,8 @@ pub struct LoggedCommit<'a> {
 }
 
 impl LoggedCommit<'_> {
-    /// With its operations on the stores that are `wanted`, in their order. `None` if it has a shard of a later layout.
+    /// With its operations on the stores that are `wanted`, in their order. `None` if it has a shard of a later layout,
+    /// or a branch that cannot be decoded.
     pub fn assemble(&self, layout: &Layout, wanted: impl Fn(&str) -> bool) -> Option<Committed> {
         self.assemble_within(layout, wanted, "")
     }
@@ -32,8 +33,7 @@ impl LoggedCommit<'_> {
         for &(shard, body) in &self.branches {
             let store = &layout.slots_of(shard)?.0.name;
             if wanted(store) {
-                let BranchBody { mut steps, .. }: BranchBody =
-                    codec::decode(body).expect("its shard has voted for it");
+                let BranchBody { mut steps, .. }: BranchBody = codec::decode(body).ok()?;
                 crate::lengthening::undo(&mut steps);
                 // Every leg of an operation has the whole of it.
                 let whole = steps.into_iter().filter(|step| step.leg == 0);

@@ -128,7 +128,9 @@ pub(crate) fn undo(steps: &mut [Step]) {
         let op = step.op;
         match change_in(step) {
             Some(Change::Lengthened(by_ms)) => drop(added_ms.insert(op, *by_ms)),
-            Some(Change::Set { after_ms, .. }) => *after_ms -= added_ms.remove(&op).unwrap_or(0),
+            Some(Change::Set { after_ms, .. }) => {
+                *after_ms = after_ms.saturating_sub(added_ms.remove(&op).unwrap_or(0))
+            }
             _ => {}
         }
     }

@@ -3,7 +3,9 @@
 //!
 //! The id, the digest and the operations' numbers stay, so a client cannot tell which plan was carried out.
 
-use ledgerline_model::{Action, GroupId, Op, Operation, Query, Timestamp, Topology, timer::Change};
+use ledgerline_model::{
+    Action, Group, GroupId, Op, Operation, Query, Timestamp, Topology, timer::Change,
+};
 
 use crate::plan::{ByShard, Omitted, Riskiest, encode_together};
 use crate::{
@@ -38,7 +40,9 @@ fn register(topology: &Topology, steps: &mut Vec<(GroupId, Step)>) {
 impl CommitPlan {
     /// Whether it names a shard that this topology has yet to hear of.
     pub fn is_ahead_of(&self, topology: &Topology) -> bool {
-        self.branches.iter().any(|it| topology.recall_group(it.shard).is_none())
+        self.branches
+            .iter()
+            .any(|it| topology.recall_group(it.shard).and_then(Group::store).is_none())
     }
 
     pub fn is_outdated(&self, topology: &Topology) -> bool {

@@ -7,8 +7,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
-use std::thread;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::{mem, thread};
 
 use anyhow::{Context, Result, ensure};
 use ledgerline_model::{Topology, layout::Layout, partition_hash};
@@ -25,9 +25,13 @@ enum Kept {
     Tickets(Tickets),
 }
 
-/// Writes on a thread of its own, because the disk may be slow.
+/// At most one of each kind, in the order in which they were last saved.
+type Unwritten = Mutex<Vec<Kept>>;
+
+/// Writes on a thread of its own, because the disk may be slow. It skips whatever has been replaced meanwhile.
 pub struct LayoutFile {
-    queue: mpsc::Sender<Kept>,
+    unwritten: Arc<Unwritten>,
+    bell: mpsc::SyncSender<()>,
     writer: thread::JoinHandle<()>,
 }
 
@@ -50,19 +54,20 @@ impl LayoutFile {
     }
 
     pub fn keep_in(data_dir: PathBuf) -> io::Result<Self> {
-        let (queue, queued) = mpsc::channel();
+        let (unwritten, (bell, rings)) = (Arc::default(), mpsc::sync_channel(1));
+        let due = Arc::clone(&unwritten);
         let writer = thread::Builder::new().name("layout".into()).spawn(move || {
-            for kept in queued {
+            for kept in rings.iter().flat_map(|()| mem::take(&mut *lock(&due))) {
                 if let Err(error) = write(&data_dir, kept) {
                     warn!(%error, "cannot keep the layout, so the next start will fetch it again");
                 }
             }
         })?;
-        Ok(Self { queue, writer })
+        Ok(Self { unwritten, bell, writer })
     }
 
     pub fn save(&self, topology: Arc<Topology>) {
-        self.queue.send(Kept::Layout(topology)).expect("a panic ends the process");
+        self.queue(Kept::Layout(topology));
     }
 
     /// Returns once it is on the disk, after all that was queued before.
@@ -73,14 +78,26 @@ impl LayoutFile {
     }
 
     pub fn save_tickets(&self, tickets: &Tickets) {
-        self.queue.send(Kept::Tickets(tickets.clone())).expect("a panic ends the process");
+        self.queue(Kept::Tickets(tickets.clone()));
+    }
+
+    fn queue(&self, kept: Kept) {
+        let mut unwritten = lock(&self.unwritten);
+        unwritten.retain(|it| mem::discriminant(it) != mem::discriminant(&kept));
+        unwritten.push(kept);
+        // If it has rung already, the writer has yet to look.
+        _ = self.bell.try_send(());
     }
 
     /// Waits for the disk.
     pub fn close(self) {
-        drop(self.queue);
+        drop(self.bell);
         self.writer.join().expect("a panic ends the process");
     }
+}
+
+fn lock(unwritten: &Unwritten) -> MutexGuard<'_, Vec<Kept>> {
+    unwritten.lock().expect("a panic ends the process")
 }
 
 /// It covers the fingerprint, so another cluster's file counts as damaged.
@@ -111,4 +128,35 @@ fn write(data_dir: &Path, kept: Kept) -> io::Result<()> {
     draft.sync_all()?;
     fs::rename(draft_path, path)?;
     File::open(data_dir)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use ledgerline_model::StoreKind;
+    use ledgerline_model::cluster::{ClusterFile, StoreEntry};
+
+    use super::*;
+
+    #[test]
+    fn a_disk_that_hangs_leaves_only_the_latest_layout_waiting() {
+        let members = |group: &str| Vec::from([0, 1, 2].map(|member| format!("{group}{member}")));
+        let store =
+            StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
+        let file = ClusterFile::of_groups(members("c"), vec![members("c")], vec![store]);
+        let (topology, dir) =
+            (Arc::new(Topology::new(file).unwrap()), tempfile::tempdir().unwrap());
+        // To open a pipe for writing hangs until somebody reads it.
+        let pipe = dir.path().join(TICKETS).with_extension("new");
+        assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        let layouts = LayoutFile::keep_in(dir.path().into()).unwrap();
+        layouts.save_tickets(&Tickets::default());
+        (0..1_000).for_each(|_| layouts.save(topology.clone()));
+        assert!(Arc::strong_count(&topology) <= 3);
+
+        fs::read(pipe).unwrap();
+        layouts.close();
+        assert!(read(&dir.path().join(NAME), &topology).is_ok());
+    }
 }

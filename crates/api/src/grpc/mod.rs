@@ -30,6 +30,7 @@ use crate::changes::Subscription;
 use crate::doubts::Doubts;
 use crate::inputs::{HeaderId, HeaderTrace};
 use crate::limits::uploads::Framing;
+use crate::problem::{Problem, WRONG_KIND};
 use crate::route::Route;
 use crate::{Api, UNDECIDED, ids};
 
@@ -261,7 +262,7 @@ pub fn failure(response: Response) -> Status {
             Status::deadline_exceeded(cause.to_string())
         }
         Response::Unavailable(cause) => Status::unavailable(cause.to_string()),
-        other => unreachable!("the node answered another kind of request: {other:?}"),
+        _ => Status::unavailable(Problem::garbled(WRONG_KIND).detail),
     }
 }
 

@@ -308,7 +308,8 @@ fn reply(Delivery { tag, about, response, .. }: Delivery, at: Option<At>) -> pb:
         Response::Unavailable(Unavailable::Stalled) => unavailable(pb::Unavailable::Stalled),
         Response::Unavailable(Unavailable::Congested) => unavailable(pb::Unavailable::Congested),
         Response::Unavailable(Unavailable::Overloaded) => unavailable(pb::Unavailable::Overloaded),
-        other => unreachable!("the node answered another kind of request: {other:?}"),
+        // Another node has answered the wrong kind of request, so nothing is known.
+        _ => unavailable(pb::Unavailable::TimedOut),
     };
     pb::Reply { tag, response: Some(response) }
 }

@@ -5,6 +5,7 @@ mod batches;
 mod content;
 mod crowds;
 mod feed;
+mod garbled;
 mod holding;
 mod hosts;
 mod inputs;

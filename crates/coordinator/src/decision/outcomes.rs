@@ -347,7 +347,10 @@ impl State {
                     self.feeds.append(head, branches);
                     if let Some(parcel) = branches.first().and_then(|it| it.source.parcel()) {
                         let open = self.first_open.get_or_insert(ParcelId { term, number: 0 });
-                        assert!(parcel >= *open, "a closed parcel is named no more");
+                        // Its leader checks that. To stop here would stop every member, at every start.
+                        if parcel < *open {
+                            tracing::error!(?parcel, "a commit names a parcel that is closed");
+                        }
                     }
                 }
                 return Applied::Decided(txn, Some(decided));
@@ -527,7 +530,12 @@ fn key(txn: TxnKey) -> [u8; 26] {
 
 #[cfg(test)]
 mod tests {
+    use ledgerline_model::StoreKind;
+    use ledgerline_model::cluster::{ClusterFile, StoreEntry};
+    use ledgerline_storage::MemoryDisk;
+
     use super::*;
+    use crate::decision::{bodies::Bodies, parcels::Name};
 
     const DAY_MS: u64 = 86_400_000;
     const AHEAD_MS: u64 = limits::ID_AHEAD.as_millis() as u64;
@@ -537,6 +545,31 @@ mod tests {
         let mut bytes = codec::encode(&(Horizon::new(), no_feeds, Timestamp::default()));
         dates.iter().for_each(|&it| codec::encode_into(&Tail::Restored(it), &mut bytes));
         State::decode(&State::decode(&bytes).unwrap().encode()).unwrap()
+    }
+
+    #[test]
+    fn a_logged_commit_that_names_a_closed_parcel_stops_no_member() {
+        let members = |group: &str| Vec::from([0, 1, 2].map(|member| format!("{group}{member}")));
+        let store =
+            StoreEntry { name: "s".into(), kind: StoreKind::Kv, shards: vec![members("s")] };
+        let file = ClusterFile::of_groups(members("c"), vec![members("c")], vec![store]);
+        let topology = Topology::new(file).unwrap();
+        let disk = Arc::new(MemoryDisk::default());
+        let mut table = Table::open(disk, &[], &[], &<_>::default()).unwrap();
+        let (mut state, term) = (State::new(&topology), Term(1));
+        state.apply(Record::Close(5), term, &[], None, &mut table);
+
+        let txn = TxnKey { id: TxnId::from_parts(DAY_MS, 7), app: AppId(0) };
+        let decided = Decided::committed(Timestamp(9), ContentDigest([0; 16]));
+        let branches = [(topology.shards()[0].id, 10, WritesHash([0; 8]))].into_iter().collect();
+        let name = Some(Name { number: 4, start: 0 });
+        let head = Record::Head { txn, decided, sequence: 0, branches, name };
+        let mut bodies = Bodies::of(term, &Default::default(), None);
+        let located = bodies.locate(&head);
+        let applied = state.apply(head, term, &located, None, &mut table);
+        assert!(matches!(applied, Applied::Decided(_, Some(_))));
+        state.feeds.end_entry();
+        assert_eq!(state.feeds.oldest_parcel(), Some(ParcelId { term, number: 4 }));
     }
 
     #[test]

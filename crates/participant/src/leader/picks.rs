@@ -91,7 +91,8 @@ impl Leader {
             return Ok(true);
         }
         let Some(ticket) = picking.next_to_retry() else { return Ok(false) };
-        let branch = self.branches.remove(ticket).expect("it is waiting");
-        self.run_branch(branch, cx).map(|()| true)
+        let branch = self.branches.remove(ticket);
+        debug_assert!(branch.is_some(), "a pick that has ended is still in line");
+        branch.map_or(Ok(()), |it| self.run_branch(it, cx)).map(|()| true)
     }
 }

@@ -186,10 +186,11 @@ impl Parcels {
         self.live.iter_mut().take_while(|it| it.index <= index).for_each(|it| it.entries = None);
     }
 
-    /// Of the bodies that are in memory.
+    /// Of the bodies that are in memory, and of the pieces that are kept for members that lag.
     pub fn bytes(&self) -> usize {
         let logged = self.live.iter().filter_map(|it| it.bodies.as_ref());
-        self.outbox.bytes() + logged.map(Annex::size).sum::<usize>()
+        let pieces = self.live.iter().filter_map(|it| it.entries.as_deref()).flatten();
+        self.outbox.bytes() + logged.map(Annex::size).chain(pieces.map(Bytes::len)).sum::<usize>()
     }
 }
 
@@ -223,6 +224,16 @@ mod tests {
             (parcels.last_free_index(), parcels.is_released(id(2, 0), 8)),
             (u64::MAX, false)
         );
+    }
+
+    #[test]
+    fn the_pieces_that_are_kept_for_a_lagging_member_count_as_memory() {
+        let mut parcels = Parcels::of_log([parcel(id(1, 0), 3, b"own")].iter());
+        let pieces = [(); PIECES].map(|()| Bytes::from(vec![0; 100]));
+        parcels.get_mut(id(1, 0)).unwrap().entries = Some(pieces.into());
+        assert_eq!(parcels.bytes(), 100 * PIECES);
+        parcels.drop_entries_through(3);
+        assert_eq!(parcels.bytes(), 0);
     }
 
     #[test]

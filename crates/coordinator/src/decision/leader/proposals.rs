@@ -50,6 +50,8 @@ pub struct Proposals {
     /// The work that has arrived since the last entry was taken, and how much that one could have.
     intake: Work,
     last_limit: Work,
+    /// The number of the first parcel that no record so far has closed.
+    first_open: u64,
 }
 
 #[derive(Default)]
@@ -77,6 +79,7 @@ impl Proposals {
             last_bytes,
             intake,
             last_limit,
+            first_open: 0,
         }
     }
 
@@ -93,6 +96,7 @@ impl Proposals {
         bodies: impl IntoIterator<Item = &'a [u8]>,
         work: Work,
     ) {
+        self.check_parcels(record);
         let is_full = |Waiting { entry, work, .. }: &Waiting| {
             *work >= self.entry_work || entry.bytes() >= self.entry_bytes
         };
@@ -115,6 +119,17 @@ impl Proposals {
         *total += work;
         self.backlog += work;
         self.peak_backlog = self.peak_backlog.max(self.backlog);
+    }
+
+    /// Members may drop a parcel once it is closed. So a leader that would name it later stops, and logs nothing.
+    fn check_parcels(&mut self, record: &Record) {
+        match *record {
+            Record::Close(first_open) => self.first_open = first_open,
+            Record::Head { name: Some(name), .. } => {
+                assert!(name.number >= self.first_open, "a closed parcel is named no more");
+            }
+            _ => {}
+        }
     }
 
     pub fn note_intake(&mut self, work: Work) {
@@ -172,10 +187,22 @@ impl Proposals {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_model::GroupId;
-    use ledgerline_protocol::FeedOffset;
+    use ledgerline_model::{AppId, GroupId, TxnId};
+    use ledgerline_protocol::{ContentDigest, FeedOffset, TxnKey};
 
     use super::*;
+    use crate::decision::{outcomes::Decided, parcels::Name};
+
+    #[test]
+    #[should_panic(expected = "a closed parcel is named no more")]
+    fn a_commit_that_names_a_closed_parcel_is_never_proposed() {
+        let mut proposals = Proposals::new(5_000, 1 << 20);
+        proposals.push(&Record::Close(5), 1);
+        let txn = TxnKey { id: TxnId::from_parts(1, 7), app: AppId(0) };
+        let decided = Decided::committed(Timestamp(9), ContentDigest([0; 16]));
+        let (branches, name) = (Default::default(), Some(Name { number: 4, start: 0 }));
+        proposals.push(&Record::Head { txn, decided, sequence: 0, branches, name }, 1);
+    }
 
     #[test]
     fn records_keep_their_order_in_entries_that_are_small_unless_work_keeps_coming() {

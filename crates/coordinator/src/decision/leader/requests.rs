@@ -89,10 +89,13 @@ impl DecisionLeader {
         timeout: Duration,
         cx: &mut Context,
     ) -> Result<(), Response> {
+        // The gateway has a later layout. It sends the request again, and this node will have caught up.
+        if plan.is_ahead_of(&cx.shared.topology) {
+            return Ok(());
+        }
         let (txn, asker) = (plan.key, Some(Asker { caller, digest: Some(plan.digest) }));
         if !self.join(txn, asker) {
             if !cx.shared.dates.is_in_step_with(caller.0)
-                && !plan.is_ahead_of(&cx.shared.topology)
                 && let Some(date_ms) = cx.shared.start_a_delay()
             {
                 plan.start_timers(&cx.shared.topology, date_ms);
