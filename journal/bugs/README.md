@@ -497,3 +497,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [timer-scan-changes-at-one-snapshot](timer-scan-changes-at-one-snapshot.md): A page of a whole store changed at one snapshot
 - [a-peers-answer-stops-a-coordinator](a-peers-answer-stops-a-coordinator.md): A peer's answer or a logged entry could stop a coordinator
 - [newcomer-is-taken-for-a-resend](newcomer-is-taken-for-a-resend.md): A newcomer was taken for a resend
+- [returning-coordinator-misdates-ids](returning-coordinator-misdates-ids.md): A coordinator that returned misdated the ids that it made

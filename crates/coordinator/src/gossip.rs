@@ -27,14 +27,16 @@ impl Coordinator {
         let commits = self.decision_replicas.here().map(DecisionReplica::newest_commit);
         let issued = commits.fold(self.shared.timestamp_client.issued(), Timestamp::max);
         let issued = issued.max(self.shared.topology.version());
-        let horizon_ms =
-            self.decision_replicas.here().filter_map(DecisionReplica::horizon_ms).max();
         let retention_ms = self.shared.topology.file().retention.outcomes_s.saturating_mul(1_000);
         ToCoordinator::Reminder {
             issued,
             unix_ms: self.shared.clock.unix_ms,
             believed_ms: self.shared.dates.believed_ms(),
-            logged_ms: horizon_ms.map(|it| it.saturating_add(retention_ms)),
+            logged_ms: self
+                .decision_replicas
+                .here()
+                .filter_map(|it| it.logged_ms(retention_ms))
+                .max(),
             links: self.shared.detours.links_for(node, self.shared.clock.now),
         }
     }

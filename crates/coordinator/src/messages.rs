@@ -114,8 +114,11 @@ impl Coordinator {
                 self.shared.detours.hear(from, links, self.shared.clock.now);
                 self.catalog.iter_mut().for_each(|catalog| catalog.hear_of(issued));
                 if self.shared.topology.is_coordinator(from) {
-                    self.shared.dates.hear(from, echo, unix_ms, believed_ms);
-                    self.shared.dates.hear_of_log(logged_ms);
+                    if self.shared.dates.hear(from, echo, unix_ms, believed_ms)
+                        && let Some(logged_ms) = logged_ms
+                    {
+                        self.shared.dates.hear_of_log(logged_ms);
+                    }
                     self.shared.watch_the_date();
                 } else {
                     // A gateway that is in no group hears the date only by asking.

@@ -98,6 +98,8 @@ impl ClusterVersion {
     pub const DATED_ORDERS: Self = Self(19);
     /// The layout may keep the cluster file's [note](crate::layout::Layout::shared_hosts) that hosts are shared.
     pub const LOGGED_SHARED_HOSTS: Self = Self(19);
+    /// A decision group's checkpoint says how far its horizon is behind the date.
+    pub const HORIZON_DATES: Self = Self(19);
     /// This build's. After a release, raise it with the first change to a message or to what a directory
     /// holds, and use the change only where the layout has it active.
     pub const NEWEST: Self = Self(19);

@@ -1,6 +1,6 @@
 //! Saves the state beside each checkpoint of the table, and takes it back after a restart or a copy.
 
-use ledgerline_model::{Timestamp, Topology};
+use ledgerline_model::{Timestamp, Topology, layout::ClusterVersion};
 use ledgerline_protocol::probe;
 use ledgerline_protocol::work::{Allowance, Work};
 
@@ -45,7 +45,7 @@ impl DecisionReplica {
 
     /// The feeds hold megabytes at any instant, and writing those again would hold up the log. But
     /// a moment later the shards have logged them, and the checkpoint can leave them out.
-    pub(super) fn complete_checkpoint(&mut self, turn_work: Work) {
+    pub(super) fn complete_checkpoint(&mut self, turn_work: Work, version: ClusterVersion) {
         if self.replica.lender.trail.awaits_reader() && self.replica.can_checkpoint_wait() {
             return;
         }
@@ -61,6 +61,7 @@ impl DecisionReplica {
                 probe!("a checkpoint refers to a parcel");
                 self.replica.lender.withhold_checkpoints();
             }
+            state.horizon.behind_ms.take_if(|_| version < ClusterVersion::HORIZON_DATES);
             self.replica.complete_checkpoint(state.encode());
         }
     }

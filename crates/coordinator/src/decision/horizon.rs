@@ -26,6 +26,9 @@ pub struct Horizon {
     /// The date of the oldest id that ever got an outcome.
     oldest_outcome_ms: u64,
     estimates: Estimates,
+    /// How far it is behind the date, up to the retention. That is less for a while after the retention is raised.
+    #[serde(skip)]
+    pub behind_ms: Option<u64>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -61,7 +64,14 @@ impl Horizon {
             highest_ms: 0,
             oldest_outcome_ms: u64::MAX,
             estimates: Estimates::default(),
+            behind_ms: None,
         }
+    }
+
+    /// A date that has been reached, once the horizon is set.
+    pub fn date_ms(&self, retention_ms: u64) -> Option<u64> {
+        let behind_ms = self.behind_ms.unwrap_or(retention_ms);
+        (self.before_ms > 0).then(|| self.before_ms.saturating_add(behind_ms))
     }
 
     pub fn note_outcome(&mut self, id_ms: u64) {
@@ -97,6 +107,8 @@ impl Horizon {
             self.before_ms = self.before_ms.max(leap.min(least)).max(step.min(most));
         }
         self.highest_ms = self.highest_ms.max(self.before_ms);
+        let [least, most] = [earliest_ms, latest_ms].map(|it| it.saturating_sub(self.before_ms));
+        self.behind_ms = Some(self.behind_ms.unwrap_or(most).max(least).min(retention_ms));
     }
 }
 
@@ -181,6 +193,19 @@ mod tests {
         let mut group = Group::new();
         group.retention_ms = 100;
         assert_eq!(group.kept_after(200), 110);
+    }
+
+    #[test]
+    fn a_longer_retention_leaves_its_date_true() {
+        let mut group = Group::new();
+        group.retention_ms = 5_000;
+        for _ in 0..600 {
+            assert_eq!(group.horizon.date_ms(group.retention_ms), Some(group.now_ms));
+            group.now_ms += 10;
+            let date_ms = Some(group.now_ms..=group.now_ms);
+            group.horizon.apply(Tick { date_ms, elapsed_ms: 10, retention_ms: 5_000 });
+        }
+        assert_eq!(group.kept_after(10), 5_000);
     }
 
     /// That clock is one of a bare majority, which is the most say that it can have.

@@ -144,7 +144,7 @@ impl DecisionReplica {
         self.release_parcels(shared);
         self.pass_on_holds(&shared.topology);
         self.pass_on_breaks();
-        self.complete_checkpoint(shared.tuning.turn_work);
+        self.complete_checkpoint(shared.tuning.turn_work, shared.topology.layout().versions.active);
         self.observe(Evidence::TurnEnds, shared);
         self.answer_the_catalog(shared);
         self.observe(Evidence::Time, shared);

@@ -221,6 +221,7 @@ enum Tail {
         references: References,
     },
     Ratified(Ratified),
+    HorizonBehind(u64),
 }
 
 impl State {
@@ -267,6 +268,9 @@ impl State {
         if self.last_added().is_some() {
             codec::encode_into(&Tail::Ratified(self.ratified), &mut bytes);
         }
+        if let Some(behind_ms) = self.horizon.behind_ms {
+            codec::encode_into(&Tail::HorizonBehind(behind_ms), &mut bytes);
+        }
         bytes
     }
 
@@ -276,6 +280,7 @@ impl State {
             match part? {
                 Tail::Holds(holds) => state.holds = holds,
                 Tail::Ratified(it) => state.ratified = it,
+                Tail::HorizonBehind(it) => state.horizon.behind_ms = Some(it),
                 Tail::Count(count) => state.count = count,
                 Tail::Authors(authors) => state.authors = authors,
                 Tail::Parcels { first_open, references } => {

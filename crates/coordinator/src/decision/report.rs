@@ -39,8 +39,8 @@ impl DecisionReplica {
     }
 
     /// `None` unless it leads, since a replica that has just started may have applied little.
-    pub fn horizon_ms(&self) -> Option<u64> {
-        Some(self.state.horizon.before_ms).filter(|&it| it > 0 && self.replica.is_serving())
+    pub fn logged_ms(&self, retention_ms: u64) -> Option<u64> {
+        self.state.horizon.date_ms(retention_ms).filter(|_| self.replica.is_serving())
     }
 
     pub fn newest_commit(&self) -> Timestamp {

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 use ledgerline_model::{Invalid, NodeId, Topology, TxnId, limits};
 use ledgerline_protocol::{Clock, Links, Moment, Response, timing::TIMER_GRACE};
 
-use super::freshness::{Echo, Freshness};
+use super::freshness::{Echo, FIRST_ANSWERS, Freshness};
 
 /// A clock that was wrong when its node fell silent must not go on counting.
 pub const FORGET_AFTER: Duration = Duration::from_secs(2);
@@ -98,6 +98,8 @@ pub struct Dates {
     step: Option<Step>,
     /// The latest date that a decision group's log has been heard to have reached.
     logged: Option<Offset>,
+    /// When it first heard of one.
+    logged_since: Option<Moment>,
     /// As this node's replica of the catalog has them.
     pub logged_errors: ClockErrors,
     /// What was believed before any jump ahead that is still doubted, and when it last was.
@@ -131,6 +133,7 @@ impl Dates {
             is_belief_shaken: false,
             step: None,
             logged,
+            logged_since: None,
             logged_errors: ClockErrors::new(),
             settled,
             doubt: doubt(topology),
@@ -190,21 +193,22 @@ impl Dates {
         if from == self.me { Some((links.sent, Duration::ZERO)) } else { links.echo }
     }
 
+    /// Returns whether the reading counts.
     pub fn hear(
         &mut self,
         coordinator: NodeId,
         echo: Option<Echo>,
         unix_ms: u64,
         believed_ms: Option<u64>,
-    ) {
+    ) -> bool {
         let (offset, at) = (self.offset_of(unix_ms), self.now);
         // A start would otherwise take one more round to have the date.
         let confirms_own =
             self.freshness.has_just_started(at) && (offset - self.own).abs() <= JITTER_MS;
         let lateness_ms = echo.and_then(|it| self.freshness.lateness_ms(it, at));
-        let Some(lateness_ms) = lateness_ms.or(confirms_own.then_some(0)) else { return };
+        let Some(lateness_ms) = lateness_ms.or(confirms_own.then_some(0)) else { return false };
         if self.has_just_leapt_to_join(coordinator, offset) {
-            return;
+            return false;
         }
         let mut reading = Reading { offset, at_most: self.at_most(offset, lateness_ms), at };
         let since = self.leaps.remove(&coordinator).map_or(self.now, |(_, since)| since);
@@ -218,6 +222,7 @@ impl Dates {
         self.heard.insert(coordinator, reading);
         self.learn(believed_ms.filter(|_| lateness_ms <= JUMP_MS).map(|it| self.offset_of(it)));
         self.sort();
+        true
     }
 
     /// Some of a round trip is the question's way. So a reading that fits the date as this node has it is taken to be no
@@ -246,17 +251,21 @@ impl Dates {
         self.is_belief_shaken = true;
     }
 
-    pub fn hear_of_log(&mut self, logged_ms: Option<u64>) {
-        self.logged = self.logged.max(logged_ms.map(|it| self.offset_of(it)));
+    /// Only from a coordinator whose reading counts. Any other may know the date, and have yet to be believed.
+    pub fn hear_of_log(&mut self, logged_ms: u64) {
+        self.logged = self.logged.max(Some(self.offset_of(logged_ms)));
+        self.logged_since.get_or_insert(self.now);
     }
 
     /// Until a date is believed, the clocks that can be heard may be too few or too far apart to say which
     /// is right. A log's date is behind by its outages, but an id that is so dated is refused by nobody,
-    /// and holds the horizon back until its outcome has been kept for the full time.
+    /// and holds the horizon back until its outcome has been kept for the full time. It is the last resort,
+    /// so every clock that can be heard has its say first.
     pub fn for_a_new_id_ms(&self) -> Option<u64> {
-        let (low, high) = self.bounds().unwrap_or((Offset::MIN, Offset::MAX));
+        let (low, high) = self.bounds_by(self.quorum()).unwrap_or((Offset::MIN, Offset::MAX));
         let known = self.believed.filter(|_| !self.is_belief_a_guess);
-        let logged = self.logged.map(|it| it.clamp(low, high));
+        let has_waited = self.logged_since.is_some_and(|it| self.now - it > FIRST_ANSWERS);
+        let logged = self.logged.filter(|_| has_waited).map(|it| it.clamp(low, high));
         known.or(logged).map(|it| self.date_of(it))
     }
 

@@ -12,7 +12,7 @@ use super::dates::FORGET_AFTER;
 use crate::gossip::REMINDER_PERIOD;
 
 /// The others have each sent a reminder by then, and have then had a question to echo.
-const FIRST_ANSWERS: Duration = REMINDER_PERIOD.saturating_mul(2);
+pub const FIRST_ANSWERS: Duration = REMINDER_PERIOD.saturating_mul(2);
 
 /// When this node asked, and for how long the other had held the question as it read its clock.
 pub type Echo = (Moment, Duration);
