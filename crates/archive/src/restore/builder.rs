@@ -69,7 +69,7 @@ pub struct Order {
     pub through: Timestamp,
     /// The new cluster's timestamps are above this.
     pub floor: Timestamp,
-    /// The old cluster's clocks had not passed this date.
+    /// The archive's last date. The clock of the machine that restores has no say.
     pub unix_ms: u64,
     pub losses: Vec<Loss>,
     /// For each member, with a random salt.

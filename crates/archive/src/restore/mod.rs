@@ -67,8 +67,6 @@ pub struct Restore<'a, P> {
     /// The new cluster's.
     pub topology: Arc<Topology>,
     pub tuning: Tuning,
-    /// The present date.
-    pub unix_ms: u64,
     pub report: Report<'a>,
 }
 
@@ -127,7 +125,7 @@ impl<P: Place> Restore<'_, P> {
             let registry = point.newest_base.catalog()?.state.clone();
             let dates = point.dating_base.catalog()?.state.clone();
             let (topology, group, through) = (topology.clone(), group.clone(), point.through);
-            let (id, unix_ms) = (group.id, self.unix_ms.max(point.newest_unix_ms));
+            let (id, unix_ms) = (group.id, point.newest_unix_ms);
             let losses = losses::inherited_by(&group, &point.base, &layout, &topology);
             let order = Order {
                 topology,

@@ -187,8 +187,7 @@ async fn build_at(
         (Directories::begin(dir, topology.clone(), point.through, for_replay)?, Narrator::new());
     let (tuning, report) =
         (Tuning::within(0), &|it: ledgerline_archive::Progress| narrator.tell(it));
-    let unix_ms = Date::from(began).0;
-    let restore = Restore { archive, point, topology: topology.clone(), tuning, unix_ms, report };
+    let restore = Restore { archive, point, topology: topology.clone(), tuning, report };
     restore.run(&mut directories, fastrand::u64(..)).await?;
     drop(narrator);
     directories.note_mark()?;

@@ -185,7 +185,7 @@ pub struct State {
     /// If the cluster was restored, an id from before this date may have had an outcome that is not here.
     #[serde(skip)]
     pub restored_ms: u64,
-    /// The date of the restore by other clocks than this cluster's, which may be behind, or go back.
+    /// The restore was no earlier than this, by the archive and by this cluster's first date. Its clocks may go back.
     #[serde(skip)]
     pub built_ms: u64,
     /// It rises with each outcome, unless it is zero.
@@ -387,8 +387,12 @@ impl State {
                 return Applied::Dropped(shard, self.feeds.of_mut(shard).drop_through(place));
             }
             Record::Expire(tick) => {
-                let latest_ms = tick.date_ms.as_ref().map_or(u64::MAX, |it| *it.end());
-                self.restored_ms = self.restored_ms.min(latest_ms);
+                if let Some(date_ms) = &tick.date_ms {
+                    if self.restored_ms == Self::UNDATED {
+                        self.built_ms = self.built_ms.max(*date_ms.start());
+                    }
+                    self.restored_ms = self.restored_ms.min(*date_ms.end());
+                }
                 self.holds.tick(tick.elapsed_ms);
                 self.horizon.apply(tick);
             }
@@ -575,6 +579,19 @@ mod tests {
         assert!(matches!(applied, Applied::Decided(_, Some(_))));
         state.feeds.end_entry();
         assert_eq!(state.feeds.oldest_parcel(), Some(ParcelId { term, number: 4 }));
+    }
+
+    #[test]
+    fn the_doubt_after_a_restore_neither_follows_a_fast_clock_nor_shrinks_with_slow_ones() {
+        let (mut state, date_ms) = (state_with(&[DAY_MS, State::UNDATED]), 9 * DAY_MS);
+        let mut table =
+            Table::open(Arc::new(MemoryDisk::default()), &[], &[], &<_>::default()).unwrap();
+        for bounds in [date_ms..=30 * DAY_MS, date_ms + 5..=date_ms + 5, DAY_MS..=DAY_MS] {
+            let tick = Tick { date_ms: Some(bounds), elapsed_ms: 1, retention_ms: DAY_MS };
+            state.apply(Record::Expire(tick), Term(1), &[], None, &mut table);
+        }
+        let ids = [AHEAD_MS, AHEAD_MS + 1].map(|it| TxnId::from_parts(date_ms + it, 7));
+        assert_eq!(ids.map(|id| state.may_have_lost(id)), [true, false]);
     }
 
     #[test]

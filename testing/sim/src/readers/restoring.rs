@@ -85,8 +85,7 @@ pub fn restore(
         let archive = &shelf.archive().await?;
         let point = &Point::find(archive, instant, &[]).await?;
         let (topology, tuning) = (setup.topology.clone(), old.setup.tuning.clone());
-        let unix_ms = unix_ms(old.now());
-        let restore = Restore { archive, point, topology, tuning, unix_ms, report: &|_| () };
+        let restore = Restore { archive, point, topology, tuning, report: &|_| () };
         // The first try is likely to be cut short, by a file that has gone for the moment.
         let name = dice.choice(shelf.files.borrow().keys()).cloned().expect("there are files");
         let file = shelf.files.borrow_mut().remove_entry(&name);
@@ -122,7 +121,7 @@ fn restored_disks(old: &Sim, shelf: &Shelf, instant: Instant) -> Result<Disks> {
         let (archive, mut disks) = (&shelf.archive().await?, Disks::default());
         let point = &Point::find(archive, instant, &[]).await?;
         let (topology, tuning) = (old.setup.topology.clone(), old.setup.tuning.clone());
-        let restore = Restore { archive, point, topology, tuning, unix_ms: 0, report: &|_| () };
+        let restore = Restore { archive, point, topology, tuning, report: &|_| () };
         restore.run(&mut disks, 1).await.map(|()| disks)
     })
 }
