@@ -15,6 +15,7 @@ use ledgerline_model::{Invalid, NodeId, Topology, TxnId, limits};
 use ledgerline_protocol::{Clock, Links, Moment, Response, timing::TIMER_GRACE};
 
 use super::freshness::{Echo, FIRST_ANSWERS, Freshness};
+use crate::gossip::REMINDER_PERIOD;
 
 /// A clock that was wrong when its node fell silent must not go on counting.
 pub const FORGET_AFTER: Duration = Duration::from_secs(2);
@@ -76,6 +77,8 @@ pub struct Dates {
     freshness: Freshness,
     /// What each coordinator last said, this one included.
     heard: BTreeMap<NodeId, Reading>,
+    /// The date at which each was last heard after it had been [out of step](Self::is_in_step_with).
+    returned_ms: BTreeMap<NodeId, u64>,
     /// The clocks that have just jumped ahead of this one: where to, and when. They count as they were, until
     /// every reading from before the jump is forgotten. Or clocks that are wrong in turn would make a majority.
     leaps: BTreeMap<NodeId, (Offset, Moment)>,
@@ -124,6 +127,7 @@ impl Dates {
             own,
             freshness,
             heard,
+            returned_ms: BTreeMap::new(),
             sorted,
             sorted_at_most: Vec::new(),
             reached_ms: None,
@@ -181,9 +185,16 @@ impl Dates {
         self.freshness.has_woken_since(then)
     }
 
+    /// Whether that gateway knew the date when it took a commit with this id, or else the id's own date is late enough.
+    /// The commit may have been held up, and overtaken by the readings that followed a suspension.
+    pub fn may_trust_the_timers_of(&self, gateway: NodeId, id: TxnId) -> bool {
+        let is_later = |&returned_ms: &u64| id.unix_ms() > returned_ms + JUMP_MS as u64;
+        self.is_in_step_with(gateway) && self.returned_ms.get(&gateway).is_none_or(is_later)
+    }
+
     /// Otherwise it may have been suspended, and not know of that yet.
-    pub fn is_in_step_with(&self, coordinator: NodeId) -> bool {
-        let is_recent = |it: &Reading| (self.now - it.at).as_millis() as i64 <= JUMP_MS;
+    fn is_in_step_with(&self, coordinator: NodeId) -> bool {
+        let is_recent = |it: &Reading| self.now - it.at <= 2 * REMINDER_PERIOD;
         coordinator == self.me
             || self.heard.get(&coordinator).is_some_and(|it| it.is_prompt() && is_recent(it))
     }
@@ -218,6 +229,9 @@ impl Dates {
         {
             self.leaps.insert(coordinator, (reading.at_most, since));
             reading = Reading { at, ..before };
+        }
+        if !self.is_in_step_with(coordinator) {
+            self.returned_ms.insert(coordinator, self.believed_ms().unwrap_or(unix_ms));
         }
         self.heard.insert(coordinator, reading);
         self.learn(believed_ms.filter(|_| lateness_ms <= JUMP_MS).map(|it| self.offset_of(it)));
@@ -321,7 +335,7 @@ impl Dates {
 
     /// The date that has been reached, run on by no more than the time between two readings.
     pub fn present_ms(&self) -> Option<u64> {
-        let most_ms = self.reached_ms? + crate::gossip::REMINDER_PERIOD.as_millis() as u64;
+        let most_ms = self.reached_ms? + REMINDER_PERIOD.as_millis() as u64;
         // Two clocks' milliseconds do not begin together, so a reading that is run on can gain one.
         Some(most_ms.min(self.date_of(self.bounds_by(self.quorum())?.0 - 1)))
     }

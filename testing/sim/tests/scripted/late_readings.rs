@@ -211,18 +211,26 @@ fn nor_if_the_gateway_has_to_send_it_again() -> Result<()> {
     cart_of_a_frozen_gateway(true)
 }
 
-// Known issue: frozen-gateway-shortens-a-cart
 #[test]
-#[should_panic(expected = "it is due 1200")]
-fn nor_if_its_next_readings_overtake_it() {
-    cart_of_a_frozen_gateway(false).unwrap();
+fn nor_if_its_next_readings_overtake_it() -> Result<()> {
+    cart_of_a_frozen_gateway(false)
+}
+
+#[test]
+fn nor_if_they_stood_still_for_half_a_second() -> Result<()> {
+    for via in [C0, C1, C2] {
+        for length in [ms(500), ms(900)] {
+            frozen(via, &[], length)?.sets_no_cart_early(via, "cart")?;
+        }
+    }
+    Ok(())
 }
 
 // Known issue: frozen-gateway-shortens-a-cart
 #[test]
-#[should_panic(expected = "it is due 500 ms early")]
-fn nor_if_they_stood_still_for_half_a_second() {
-    frozen(C0, &[], ms(500)).unwrap().sets_no_cart_early(C0, "cart").unwrap();
+#[should_panic(expected = "it is due 30")]
+fn nor_if_they_stood_still_for_hardly_longer_than_between_two_reminders() {
+    frozen(C0, &[], ms(300)).unwrap().sets_no_cart_early(C0, "cart").unwrap();
 }
 
 /// They are a minority of the coordinators, and a majority of the catalog.

@@ -95,7 +95,7 @@ impl DecisionLeader {
         }
         let (txn, asker) = (plan.key, Some(Asker { caller, digest: Some(plan.digest) }));
         if !self.join(txn, asker) {
-            if !cx.shared.dates.is_in_step_with(caller.0)
+            if !cx.shared.dates.may_trust_the_timers_of(caller.0, txn.id)
                 && let Some(date_ms) = cx.shared.start_a_delay()
             {
                 plan.start_timers(&cx.shared.topology, date_ms);
