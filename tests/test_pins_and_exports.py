@@ -89,6 +89,10 @@ def test_a_pin_from_before_the_cluster_was_secured_is_renewed_and_released(tmp_p
         dev(home) as cluster,
         Client(cluster.urls, token=token, ca_file=ca_file, timeout=PATIENCE) as client,
     ):
+        create = [BINARY, "token", "create", "--app", "stranger", "read:seats"]
+        other = subprocess.check_output(create, env=cluster.env, text=True).strip()
+        with Client(cluster.urls, token=other, ca_file=ca_file, timeout=PATIENCE) as stranger:
+            stranger.unpin("renewed")
         assert client.pin("renewed", seconds=600) == pinned["renewed"]
         for name, snapshot in pinned.items():
             client.unpin(name)

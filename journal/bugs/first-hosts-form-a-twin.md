@@ -24,7 +24,7 @@ One called node is enough: all must run, and the first member of each group is t
 **Not chosen.** A secret that `init` makes and `bootstrap` uses up. An install script would keep its own copy, and an operator who follows the released manual would lack it.
 
 **Cost.** `bootstrap` takes 1.5 s longer. A script that wipes a test cluster must remove the mark too. A removed host's address gets a connection a second from each coordinator for good.
-Whoever can reach a new node's peer port can put its first `bootstrap` off, though not touch a formed cluster.
+Whoever can reach a new node's peer port can put its first `bootstrap` off, though not touch a formed cluster. By argument that cannot be closed: after a `rekey`, the real cluster's call is one that the new node has no means to tell from a stranger's.
 
 **Where it ends.** If both gaps meet, every byte within reach is as on the first day, when the command must succeed.
 Only the date differs, and nothing limits the time between `init` and the first `bootstrap`, nor how soon hosts are replaced. `twins::nor_of_one_that_is_down_and_has_left_no_mark` is **expected to fail**.

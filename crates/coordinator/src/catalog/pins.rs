@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use ledgerline_model::{
     AppId, GroupId, Invalid, NodeId, ReadResponse, Rejection, Timestamp, Topology,
+    limits::NAME_BYTES,
 };
 use ledgerline_protocol::{PinOrder, Response};
 use serde::{Deserialize, Serialize};
@@ -88,19 +89,16 @@ impl Pins {
     ) -> Result<Timestamp, Rejection> {
         let (PinOrder { app, name, ttl_s, snapshot }, Present { unix_s, fresh, .. }) =
             (order, present);
-        // Nobody knows whose a pin from before the cluster was secured is.
-        let (ownerless, key) = ((AppId::default(), name.clone()), (app, name));
-        let [held, inherited] = [&key, &ownerless].map(|key| self.0.get(key).map(|it| it.0));
-        let snapshot = snapshot.or(held).or(inherited).unwrap_or(fresh);
+        let (inherited, key) = (self.inheritance(app, &name), (app, name));
+        let held = self.0.get(&key).map(|it| it.0);
+        let snapshot = snapshot.or(held).or(inherited.map(|it| it.0)).unwrap_or(fresh);
         let of_the_app = self.0.keys().filter(|it| it.0 == app).count();
         if ttl_s == 0 {
             // A pin of a later snapshot was made after this release, of which this is a late copy.
             if held <= Some(snapshot) {
                 self.0.remove(&key);
             }
-            if inherited <= Some(snapshot) {
-                self.0.remove(&ownerless);
-            }
+            self.0.extend(inherited.filter(|it| it.0 <= snapshot).map(|it| (receipt(&key), it)));
         } else if topology.is_of_another_restore(snapshot, fresh) {
             return Err(Rejection::SnapshotExpired);
         } else if snapshot > fresh {
@@ -112,13 +110,24 @@ impl Pins {
                 format!("an application may have {PINS_OF_AN_APP} pins, and a cluster {PINS}");
             return Err(Invalid::new("name", problem).into());
         } else {
-            let until_s = present.start_s + u64::from(ttl_s);
-            self.0.insert(key, (snapshot, until_s));
-            // If it outlasted this one, the next pin of that name would get its stale snapshot.
-            self.0.entry(ownerless).and_modify(|it| it.1 = it.1.min(until_s));
+            self.0.extend(inherited.map(|it| (receipt(&key), it)));
+            self.0.insert(key, (snapshot, present.start_s + u64::from(ttl_s)));
         }
         Ok(snapshot)
     }
+
+    /// Nobody knows whose a pin from before the cluster was secured is. So each application may take its snapshot
+    /// over once, and none can end it for the others.
+    fn inheritance(&self, app: AppId, name: &str) -> Option<(Timestamp, u64)> {
+        let ownerless = self.0.get(&(AppId::default(), name.into()))?;
+        let is_taken = self.0.contains_key(&receipt(&(app, name.into())));
+        (app != AppId::default() && !is_taken).then_some(*ownerless)
+    }
+}
+
+/// A copy of an ownerless pin under this key says that the application has had it. The name is too long for any order.
+fn receipt((app, name): &(AppId, String)) -> (AppId, String) {
+    (AppId::default(), format!("{:0NAME_BYTES$}{name}", app.0))
 }
 
 impl Horizons {
