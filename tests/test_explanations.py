@@ -195,6 +195,9 @@ def test_a_key_and_its_holder_are_shown_only_to_who_may_see_them(secure_cluster:
     key = {"groups": ["seats-0"], "partition": "gala/A", "key": "12", "in_line": ANY}
     assert waited_for(own, shop) == key | {"held_by": holder["id"]}
     assert waited_for(rivals, rival) == key
+    tenant = token("shop", "read:seats:gala/", "write:seats:gala/")
+    assert waited_for(own, tenant) == key
+    assert holder["id"] not in str(explained(secure_cluster, own["id"], 0, **tenant))
     assert holder["id"] not in str(explained(secure_cluster, rivals["id"], 0, **rival))
     assert blinds["at"] == {"store": "seats", "shard": "seats-0"}
     shown = str(explained(secure_cluster, own["id"], 0, **blind))

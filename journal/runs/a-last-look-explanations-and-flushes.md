@@ -33,7 +33,7 @@ Two things go further than a reader of [the security page](../../docs/security.m
 
 - **A revoked token can still be shown names** by a coordinator that is cut off from the catalog, after the ten seconds. A lookup needs no fresh list of tokens, and `may_see` does not ask for one.
   It needs an id of its own application, and gets only a partition and key that it could read, and the holder's id. It gets no value. **Fixed:** `may_see` now demands a verified token, except for `monitor`.
-- **Prefixes do not part the ids of one application.** `held_by` may name a transaction of a token with another prefix, if that held a key which the caller may read. The caller can then look that id up, see its `retry_of` and `traceparent`, or resolve it. Tenants that must not do so need applications of their own.
+- **Prefixes do not part the ids of one application.** `held_by` may name a transaction of a token with another prefix, if that held a key which the caller may read. The caller can then look that id up, see its `retry_of` and `traceparent`, or resolve it. Tenants that must not do so need applications of their own. [Since fixed.](../bugs/explanation-shows-another-prefixs-id.md)
 
 ## Can a deferred flush starve?
 

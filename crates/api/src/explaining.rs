@@ -190,7 +190,8 @@ impl Narrator<'_> {
             Wait::Key(_, holder, count) => (holder, at.partition.is_some().then_some(count)),
             _ => (None, None),
         };
-        let may_see = |it: &TxnKey| is_operator || it.app == self.txn.app && at.partition.is_some();
+        let sees_its_own = self.caller.may_see_its_applications_ids() && at.partition.is_some();
+        let may_see = |it: &TxnKey| is_operator || it.app == self.txn.app && sees_its_own;
         let held_by = holder.filter(may_see).map(|it| it.id);
         let (shard, a_key) =
             (self.group(shard), if at.partition.is_some() { "" } else { "a key in " });

@@ -155,6 +155,15 @@ impl Caller {
             || self.may(Need::Monitor).is_ok()
     }
 
+    /// Whoever knows an id of its own application can cancel it. A token that is kept to a prefix must not learn others'.
+    pub fn may_see_its_applications_ids(&self) -> bool {
+        !self
+            .permissions
+            .iter()
+            .flat_map(|it| it.iter())
+            .any(|it| matches!(it, Permission::Within { .. }))
+    }
+
     /// Only orders need a verified token here. Status is most wanted when the catalog is down.
     pub fn may(&self, need: Need) -> Result<(), Denial> {
         self.lease.is_unrevoked()?;
