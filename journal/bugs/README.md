@@ -500,3 +500,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [returning-coordinator-misdates-ids](returning-coordinator-misdates-ids.md): A coordinator that returned misdated the ids that it made
 - [restore-trusts-its-own-clock](restore-trusts-its-own-clock.md): A restore trusted the clock of the machine that ran it
 - [explanation-shows-another-prefixs-id](explanation-shows-another-prefixs-id.md): An explanation showed a token the id of another prefix's transaction
+- [halted-group-passes-for-a-second-history](halted-group-passes-for-a-second-history.md): A halt passed for a second history

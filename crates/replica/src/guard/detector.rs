@@ -34,6 +34,8 @@ pub struct Detector {
     is_in_use: bool,
     /// It has been elected, and too few of the others have borne that out.
     is_use_suspended: bool,
+    /// From this term on, no leader has said that the group is in use. It may have halted, and served nobody.
+    unused_since: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +83,7 @@ impl Detector {
             outlined_index: 0,
             is_in_use,
             is_use_suspended: false,
+            unused_since: None,
         }
     }
 
@@ -109,10 +112,19 @@ impl Detector {
     /// Returns whether that is news.
     pub(super) fn note_in_use(&mut self) -> bool {
         let is_news = !mem::replace(&mut self.is_in_use, true);
-        if is_news {
+        if self.unused_since.take().is_some() || is_news {
             self.history.note_in_use();
         }
         is_news
+    }
+
+    /// Whether what is replicated now counts as served.
+    pub fn is_present_term_used(&self) -> bool {
+        self.is_in_use && self.unused_since.is_none()
+    }
+
+    pub(super) fn note_unused_term(&mut self, term: u64) {
+        self.unused_since.get_or_insert(term);
     }
 
     pub fn has_been_in_use(&self) -> bool {
@@ -193,7 +205,8 @@ impl Detector {
 
     pub fn add_to_outline(&mut self, entry: EntryId, data: &[u8], raft: &Raft) {
         let (EntryId { position, checksum }, tag) = (entry, Tag::of(data));
-        self.history.note(position, tag, self.is_in_use);
+        let has_served = self.is_in_use && self.unused_since.is_none_or(|it| position.term < it);
+        self.history.note(position, tag, has_served);
         if tag.is_some() {
             self.history.samples.note(position.index, checksum);
         }
@@ -225,7 +238,7 @@ impl Detector {
     pub fn adopt(&mut self, outline: &[Span], samples: &Samples) {
         self.history.adopt(outline);
         self.history.samples.adopt(samples);
-        if self.is_in_use {
+        if self.is_present_term_used() {
             self.history.note_in_use();
         }
     }

@@ -58,6 +58,13 @@ impl Guard {
         }
     }
 
+    /// To be called before anything is added to the history. That this machine has not rebooted does not show that its leader serves.
+    pub fn note_leaders_use(&mut self, leader: Member, term: u64) {
+        if self.service.words[leader.0].is_none() {
+            self.detector.note_unused_term(term);
+        }
+    }
+
     pub(super) fn forget_use(&mut self) {
         self.detector.forget_use();
         self.service.is_excused = false;

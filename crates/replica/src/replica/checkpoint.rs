@@ -415,6 +415,7 @@ impl Replica {
             self.table.set_obsolete_aside()
         });
         self.applied = manifest.position;
+        self.note_leaders_use();
         self.guard.detector_mut().adopt(&manifest.outline, &manifest.samples);
         self.checkpoints.to_restore = Some(manifest.state.clone());
         self.stats.snapshots_installed += 1;

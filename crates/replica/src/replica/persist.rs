@@ -230,7 +230,8 @@ impl Replica {
         let has_room = !self.room.is_short() || !self.log.is_outgrowing_its_file();
         // Until the group is in use no mark moves, and only the outline can show a fork after a restart.
         let outlined = self.guard.detector().history().reach().end();
-        let has_outlined = !self.is_in_use() && written.outlined.is_some_and(|it| it < outlined);
+        let is_used = self.guard.detector().is_present_term_used();
+        let has_outlined = !is_used && written.outlined.is_some_and(|it| it < outlined);
         let has_news =
             (written.marks != *self.guard.detector().marks() || has_outlined) && has_room;
         // A shard's log is not quiet merely because it is between two batches of a stream.

@@ -22,7 +22,14 @@ impl Replica {
 
     pub(super) fn add_to_outline(&mut self, entry: EntryId, data: &[u8]) {
         self.observe(Evidence::Replicated { index: entry.position.index, data });
+        self.note_leaders_use();
         self.guard.detector_mut().add_to_outline(entry, data, &self.raft);
+    }
+
+    pub(super) fn note_leaders_use(&mut self) {
+        if let Some(leader) = self.raft.leader().filter(|&it| it != self.me) {
+            self.guard.note_leaders_use(leader, self.raft.term());
+        }
     }
 
     /// Whether a term in which the group is known to have served shows that this log parted from another at a vouch.

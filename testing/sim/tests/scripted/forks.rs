@@ -162,6 +162,44 @@ fn newer_disks_that_are_put_back_one_at_a_time_need_no_operator() -> Result<()> 
     })
 }
 
+/// The third's process is down from before the backup, so it still takes the group to be in use.
+#[test]
+fn a_halt_is_no_second_history_though_one_member_has_not_rebooted() -> Result<()> {
+    for group in [GroupId(1), GroupId(2)] {
+        let mut script = Script::new();
+        let [a, b, c] = script.members(group);
+        script.cluster.crash(c);
+        script.run_for(ms(2_000));
+        let backups = script.sell_after_a_backup(group, 0, true)?;
+        let mut newer = Vec::new();
+        for (node, files) in [a, b].into_iter().zip(backups) {
+            script.cluster.cut_power(node);
+            newer.push(script.cluster.swap_files(node, group, files));
+        }
+        [a, b, c].into_iter().for_each(|node| script.cluster.start(node));
+        script.run_for(ms(3_000));
+        let has_halted =
+            |it| script.cluster.replica(it, group).is_some_and(|it| it.halt().is_some());
+        ensure!([a, b, c].into_iter().any(has_halted), "{LOST_TRACK}");
+
+        [a, b, c].into_iter().for_each(|node| script.cluster.cut_power(node));
+        script.expect_exposure(&[c], group);
+        for (node, files) in [a, b].into_iter().zip(newer) {
+            script.cluster.swap_files(node, group, files);
+        }
+        [a, b, c].into_iter().for_each(|node| script.cluster.start(node));
+        script.run_for(ms(2_000));
+        for node in [a, b, c] {
+            let is_forked =
+                script.cluster.replica(node, group).context(LOST_TRACK)?.storage.is_forked;
+            ensure!(!is_forked, "group {group} takes the halt for a second history");
+        }
+        script.vouch_for_rebooted(&[a, b]);
+        script.all_become_sound(group).with_context(|| format!("group {group}"))?;
+    }
+    Ok(())
+}
+
 /// The backup is of a stopped group, so both histories begin a term at one index. The old disks halt,
 /// and log the time for some minutes.
 #[test]
