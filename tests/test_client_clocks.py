@@ -73,6 +73,15 @@ def test_a_clock_that_is_a_day_ahead_has_its_first_commit_rejected(cluster, set_
         client.commit(seats.add("p", "n", 1))
 
 
+def test_an_answer_without_a_date_counts_only_once_the_others_have_had_their_time(monkeypatch):
+    clock = Clock()
+    clock.hear({}, time.monotonic())
+    assert not clock.is_checked()
+    monkeypatch.setattr("ledgerline._clock.UNDATED_S", 0)
+    clock.hear({}, time.monotonic())
+    assert clock.is_checked()
+
+
 def test_a_slow_cluster_does_not_date_the_ids_that_are_for_another(client):
     client.new_id()
     slow = Clock()

@@ -15,18 +15,24 @@ from ledgerline._sends import Answer, Send, Silence, Start, Wait
 
 ADDRESSES = [f"127.0.0.1:{port}" for port in range(1, 13)]
 GIVEN, *LEARNT = [f"http://{it}" for it in ADDRESSES]
+# The delay of a coordinator that is up, and reaches no other.
+CUT_OFF = 1e9
 
 
 class Flight:
     def __init__(self, network, send):
         delay = network.delays.get(send.coordinator, float("inf"))
-        if send.path == "/healthz" and send.coordinator in network.delays:
+        if send.path in ("/healthz", "/readyz") and send.coordinator in network.delays:
             delay = 0
         body = {"results": [], "snapshot": "1", "stale": False}
         if send.path == COORDINATORS_PATH:
             body = {"addresses": network.listed, "cluster": "c", "version": "1", "authorities": ""}
+        elif send.path.startswith("/v1/changes"):
+            body = {"transactions": [], "through": "1"}
         self.end = network.now + min(delay, send.timeout)
         self.reply = Answer(200, body, {LAYOUT_HEADER: str(network.listed)})
+        if send.path == "/readyz" and network.delays.get(send.coordinator) == CUT_OFF:
+            self.reply = send.reply(503, None, {})
         if delay > send.timeout or network.now < network.silent_until:
             self.end, self.reply = network.now + send.timeout, Silence("timeout", timed_out=True)
 
@@ -48,9 +54,9 @@ class Network:
     def remove(self, url):
         self.listed = [it for it in self.listed if f"http://{it}" != url]
 
-    def read(self):
+    def read(self, call=None):
         """Returns how long it took."""
-        call, result, began = self.cluster.read([], None), None, self.now
+        call, result, began = call or self.cluster.read([], None), None, self.now
         with suppress(StopIteration):
             while True:
                 match step := call.send(result):
@@ -116,3 +122,24 @@ def test_short_calls_hear_that_the_only_given_coordinator_was_removed_in_silence
         with suppress(Unavailable):
             network.read()
     assert [network.read() for _ in range(20)] == pytest.approx([0.001] * 20)
+
+
+def beginning_with(monkeypatch, delays):
+    """All twelve were given. The first have these delays, and the rest are well."""
+    urls = [GIVEN, *LEARNT]
+    network = Network(urls)
+    monkeypatch.setattr(time, "monotonic", lambda: network.now)
+    network.delays = dict.fromkeys(urls, 0.001) | dict(zip(urls, delays, strict=False))
+    network.cluster._favourite.index = 0
+    return network
+
+
+def test_neighbours_that_are_cut_off_cost_a_read_a_second_each(monkeypatch):
+    assert beginning_with(monkeypatch, [CUT_OFF] * 5).read() < 6
+
+
+def test_a_feed_with_a_short_timeout_passes_a_frozen_coordinator(monkeypatch):
+    network = beginning_with(monkeypatch, [])
+    del network.delays[GIVEN]
+    network.cluster.timeout = 0.5
+    assert network.read(network.cluster.changes(None, (), None)) < 2.5

@@ -10,7 +10,7 @@ from functools import partial
 import pytest
 
 from harness import PATIENCE, seats
-from ledgerline import Aborted, AsyncClient, Client, Equals
+from ledgerline import Aborted, AsyncClient, Client, Equals, Unavailable
 
 
 def test_an_empty_list_of_coordinators_does_not_mean_the_environments_cluster(monkeypatch):
@@ -32,6 +32,20 @@ def test_a_write_that_would_never_be_sent_is_an_error(client):
         client.transact(body)
     with pytest.raises(Aborted, match="condition_failed"):
         client.commit(seats.add("p", "n", 1, if_=Equals(7)))
+
+
+def test_a_feed_ends_when_its_client_is_closed(cluster, client):
+    async def follow():
+        async with AsyncClient(cluster.urls, timeout=PATIENCE) as it:
+            await anext(pages := it.changes("now"))
+        await anext(pages)
+
+    with pytest.raises(Unavailable, match="closed"):
+        asyncio.run(follow())
+    next(pages := client.changes("now"))
+    client.close()
+    with pytest.raises(Unavailable, match="closed"):
+        next(pages)
 
 
 def test_a_token_is_never_sent_in_the_clear():

@@ -129,6 +129,22 @@ def test_a_branch_that_outlives_a_failed_gather_commits_nothing(cluster, shop, b
     assert (shop.run("SELECT * FROM orders"), shop.prepared()) == ([], [])
 
 
+def test_a_second_sale_on_the_same_connection_is_refused(cluster, shop):
+    async def body(connection):
+        await connection.execute("INSERT INTO orders VALUES ('ann')")
+        return [seats.add("gala", "sold", 1)]
+
+    async def sell_twice():
+        connection = await psycopg.AsyncConnection.connect(shop.dsn)
+        async with connection, AsyncClient(cluster.urls, timeout=PATIENCE) as client:
+            sales = [postgres.transact_async(client, connection, body) for _ in range(2)]
+            return await asyncio.gather(*sales, return_exceptions=True)
+
+    first, second = asyncio.run(sell_twice())
+    assert first.timestamp and "in a transaction already" in str(second)
+    assert shop.run("SELECT * FROM orders") == ["ann"]
+
+
 def test_no_cursor_and_no_name_of_the_connection_can_end_the_transaction(client, shop):
     def copy(it):
         with it.cursor().copy(ending + "; COPY orders FROM STDIN"):

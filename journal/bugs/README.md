@@ -501,3 +501,9 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [restore-trusts-its-own-clock](restore-trusts-its-own-clock.md): A restore trusted the clock of the machine that ran it
 - [explanation-shows-another-prefixs-id](explanation-shows-another-prefixs-id.md): An explanation showed a token the id of another prefix's transaction
 - [halted-group-passes-for-a-second-history](halted-group-passes-for-a-second-history.md): A halt passed for a second history
+- [wrapped-conflict-is-not-retried](wrapped-conflict-is-not-retried.md): A conflict that the body's code had wrapped was not tried again
+- [python-feed-ends-too-soon-or-never](python-feed-ends-too-soon-or-never.md): Python's feed ended while coordinators were well, and outlived its client
+- [typescript-filter-matches-everything](typescript-filter-matches-everything.md): A filter that had lost its fields matched every document
+- [dateless-answer-passes-for-the-date](dateless-answer-passes-for-the-date.md): One coordinator that did not know the date had a fast clock's ids dated ahead
+- [two-sales-share-a-connection](two-sales-share-a-connection.md): Two sales could be under way on one connection
+- [rust-gives-a-value-with-anothers-abort](rust-gives-a-value-with-anothers-abort.md): Rust's `transact_with_id` gave its value beside another call's abort

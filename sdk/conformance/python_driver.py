@@ -222,6 +222,11 @@ async def count(client: AsyncClient, request: Message, meanwhile: list[Op]) -> M
         if meanwhile:
             await client.commit(*meanwhile)
             meanwhile.clear()
+        if request.get("wrapped"):
+            try:
+                await transaction.read(orders.get(request["partition"], request["key"]))
+            except ledgerline.Aborted as abort:
+                raise LookupError(str(abort)) from None
         return found.value["count"]
 
     return {"outcome": "committed", "value": await client.transact(body, id=request.get("id"))}

@@ -4,6 +4,7 @@ a window of its own, and can hold commits back or turn them away."""
 import queue
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -25,11 +26,18 @@ class StreamRelay:
         self.open_groups = 0
         # It knows no leader of the catalog, and answers no read.
         self.is_cut_off = False
+        # It tells no date.
+        self.is_undated = False
+        # Each commit is answered with an abort of this reason, and is not passed on.
+        self.abort: int | None = None
         # So many of the next commits are answered with OVERLOADED.
         self.to_turn_away = 0
         # The ids of the commits in each message that had any, and how many probes were answered.
         self.batches: list[list[bytes]] = []
         self.probes = 0
+        # When each of those passed.
+        self.commit_times: list[float] = []
+        self.probe_times: list[float] = []
         # The requests that set or release a pin.
         self.pins: list[Any] = []
         self._held: list[tuple[queue.Queue[Any], Any]] | None = None
@@ -96,12 +104,16 @@ class StreamRelay:
                     leaders.open_groups = self.open_groups
                 if self.is_cut_off:
                     leaders.nodes[0] = -1
+                if self.is_undated:
+                    leaders.latest_ms = 0
                 self.probes += 1
+                self.probe_times.append(time.monotonic())
             yield message
 
     def _take(self, calls: list[Any], onward: queue.Queue[Any], back: queue.Queue[Any]) -> None:
         if ids := [call.commit.id for call in calls if call.HasField("commit")]:
             self.batches.append(ids)
+            self.commit_times.append(time.monotonic())
         self.pins += [call.read for call in calls if call.read.HasField("pin")]
         passed = []
         for call in calls:
@@ -109,6 +121,9 @@ class StreamRelay:
                 self.to_turn_away -= 1
                 refusal = pb.Reply(tag=call.tag, unavailable=pb.UNAVAILABLE_OVERLOADED)
                 back.put(pb.Replies(replies=[refusal]))
+            elif call.HasField("commit") and self.abort is not None:
+                outcome = pb.Outcome(id=call.commit.id, aborted=pb.Aborted(reason=self.abort))
+                back.put(pb.Replies(replies=[pb.Reply(tag=call.tag, outcome=outcome)]))
             elif call.HasField("commit") and self._held is not None:
                 self._held.append((onward, call))
             elif not (call.HasField("read") and self.is_cut_off):

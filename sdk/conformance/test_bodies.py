@@ -87,6 +87,14 @@ def test_a_body_whose_writes_are_all_made_commits(language, driver, auditor, nam
     assert run(driver, auditor, name, ways, 1000 * PATIENCE) == dict.fromkeys(ways, (True, 2))
 
 
+@pytest.mark.parametrize("language", ["rust"], indirect=True)
+def test_a_body_may_neither_read_nor_write(driver, auditor, name):
+    assert run(driver, auditor, name, ["does-nothing"], 1000 * PATIENCE)["does-nothing"] == (
+        True,
+        0,
+    )
+
+
 def check_that_nothing_commits(driver, auditor, name, way):
     ending = run(driver, auditor, name, [way], 1000 * PATIENCE)[way]
     if ending == (True, 1):

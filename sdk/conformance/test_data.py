@@ -213,6 +213,13 @@ def test_an_interactive_transaction_runs_again_after_a_conflict(driver, name):
     assert driver.call("count", partition=name, key="d", most=99, ops=meanwhile)["value"] == 11
 
 
+def test_it_runs_again_though_its_body_has_wrapped_the_conflict(driver, name):
+    committed(driver.commit(on_key("doc.put", name, "d", body='{"count":0}')))
+    meanwhile = [on_key("doc.put", name, "d", body='{"count":10}')]
+    answer = driver.call("count", partition=name, key="d", most=99, ops=meanwhile, wrapped=True)
+    assert answer.get("value") == 11, answer
+
+
 def test_racing_interactive_transactions_lose_no_update(driver, name):
     committed(driver.commit(on_key("doc.put", name, "d", body='{"count":0}')))
     racers = [driver.start("count", partition=name, key="d", most=10) for _ in range(12)]

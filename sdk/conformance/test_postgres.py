@@ -226,6 +226,12 @@ def test_jdbcs_own_savepoints_hide_no_error(driver, shop, auditor, name, cleanup
     assert (finish(sale)["outcome"], totals(auditor, shop, name)) == ("committed", (1, 1, 0))
 
 
+@pytest.mark.parametrize("language", ["java"], indirect=True)
+def test_a_second_sale_on_the_same_connection_is_refused(driver, shop, auditor, name):
+    assert finish(sell(driver, shop, name, key="overtaken"))["outcome"] == "committed"
+    assert totals(auditor, shop, name) == (1, 1, 0)
+
+
 def test_a_body_may_use_savepoints_and_mention_a_rollback(driver, shop, auditor, name):
     insert = "INSERT INTO orders VALUES ('bob')"
     steps = [

@@ -10,7 +10,7 @@ from xxhash import xxh3_64_intdigest
 
 from drivers import driving, finish
 from harness import eventually, seats
-from steps import add
+from steps import add, on_key
 from streams import StreamRelay, pb, services
 from wires import Wires
 
@@ -194,3 +194,22 @@ def test_each_decision_group_is_said_to_be_here_by_its_leader_alone(cluster):
         # The catalog comes before the decision groups, and the three shards after.
         expected = [places.get(node, pb.Leaders.PLACE_ELSEWHERE) for node in told.nodes[1:-3]]
         assert expected and list(told.decision_groups) == expected
+
+
+def test_no_value_comes_with_an_abort_that_may_be_another_calls(relayed, relays, name):
+    """An id whose votes were lost with a coordinator has that outcome for any content."""
+    relayed.commit(on_key("doc.put", name, "d", body='{"count":0}'))
+    for relay in relays:
+        relay.abort = pb.REASON_UNAVAILABLE
+    answer = relayed.call("count", partition=name, key="d", most=9, id=relayed.new_id())
+    assert (answer["reason"], answer.get("value")) == ("unavailable", None)
+
+
+def test_a_client_waits_a_while_for_the_date_and_then_does_without(language, cluster, relays, name):
+    for relay in relays:
+        relay.is_undated = True
+    with driving(language, cluster, [relay.url for relay in relays]) as driver:
+        sale = driver.start("commit", ops=[add(name, "n", 1)])
+        assert finish(sale)["outcome"] == "committed"
+    first_answer = min(it for relay in relays for it in relay.probe_times)
+    assert min(it for relay in relays for it in relay.commit_times) - first_answer > 0.9

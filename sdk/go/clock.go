@@ -1,6 +1,7 @@
 package ledgerline
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -10,6 +11,8 @@ const (
 	mostLead = 6 * time.Hour
 	// If the wall clock has gained or lost this much on the steady one, it has been set.
 	clockStep = time.Second
+	// Answers without a date count only once they have gone on so long. Another coordinator may know it.
+	undatedFor = time.Second
 	// How long NewID waits for the cluster's date.
 	datePatience = 2 * time.Second
 )
@@ -23,6 +26,8 @@ type clock struct {
 	isHopeless atomic.Bool
 	// takesAnyLead is for sales with SQL. Under an id that the cluster refuses, their locks stay.
 	takesAnyLead bool
+	// Only hear uses this, under the dispatcher's mutex.
+	undatedSince time.Time
 }
 
 type reading struct {
@@ -32,7 +37,13 @@ type reading struct {
 
 // hear takes the answer to a question that was sent at asked. Zero stands for no date.
 func (c *clock) hear(latestMs uint64, asked, now time.Time) {
-	lead, _ := c.lead(now)
+	lead, isKnown := c.lead(now)
+	if !isKnown && latestMs == 0 {
+		if c.undatedSince = cmp.Or(c.undatedSince, now); now.Sub(c.undatedSince) < undatedFor {
+			return
+		}
+	}
+	c.undatedSince = time.Time{}
 	if latestMs != 0 {
 		lead = max(0, now.Sub(time.UnixMilli(int64(latestMs)))-now.Sub(asked))
 	}

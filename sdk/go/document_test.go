@@ -20,3 +20,15 @@ func TestADocumentIsSentNoLongerThanItWasRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAFilterWhoseFieldsAreNotExportedIsRefused(t *testing.T) {
+	refusal := func(where any) error { return Documents("orders").ScanWhere("p", where).page(position{}).err }
+	if refusal(&struct{ email string }{"ann"}) == nil {
+		t.Error("it would match every document")
+	}
+	for _, where := range []any{struct{ Email string }{"ann"}, struct{}{}, map[string]any{}} {
+		if err := refusal(where); err != nil {
+			t.Errorf("%v: %v", where, err)
+		}
+	}
+}

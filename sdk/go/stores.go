@@ -3,6 +3,8 @@ package ledgerline
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"reflect"
 	"time"
 
 	"github.com/google/uuid"
@@ -244,6 +246,13 @@ func (s Documents) Scan(partition string) Scan[Document] { return s.scan(partiti
 // ScanWhere asks for the documents in which each top-level field of where is equal.
 func (s Documents) ScanWhere(partition string, where any) Scan[Document] {
 	text, err := documentText(where)
+	if fields := reflect.Indirect(reflect.ValueOf(where)); fields.Kind() == reflect.Struct && text == "{}" {
+		for field := range fields.Type().Fields() {
+			if !field.IsExported() && !field.Anonymous {
+				err = errors.New("the filter's fields are not exported, so it would match every document")
+			}
+		}
+	}
 	return s.scan(partition, &text, err)
 }
 

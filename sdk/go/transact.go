@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/google/uuid"
 
@@ -25,7 +26,7 @@ type Tx struct {
 	ops             []Op
 	conditionsFirst bool
 	// isDoomed stays set even if the body ignores the error of the read that found a conflict.
-	isDoomed bool
+	isDoomed atomic.Bool
 	hasEnded bool
 }
 
@@ -68,6 +69,10 @@ func (c *Client) run(
 ) (Committed, error) {
 	tx := &Tx{client: c}
 	err := body(tx)
+	// The body's error may hide the conflict, as one that is formatted with %v does.
+	if err != nil && tx.isDoomed.Load() {
+		err = tx.doom()
+	}
 	tx.mutex.Lock()
 	tx.hasEnded = true
 	// Writes may depend on them, and to commit without those would make half a transaction.
@@ -87,7 +92,7 @@ func (c *Client) run(
 			return Committed{}, err
 		}
 	}
-	if tx.isDoomed {
+	if tx.isDoomed.Load() {
 		return Committed{}, tx.doom()
 	}
 	if len(tx.ops) == 0 {
@@ -160,7 +165,7 @@ func (tx *Tx) PutConditionsFirst() {
 func (tx *Tx) pinned(Timestamp) Reader { return tx }
 
 func (tx *Tx) doom() error {
-	tx.isDoomed = true
+	tx.isDoomed.Store(true)
 	return &AbortedError{Reason: Conflict, Op: -1}
 }
 

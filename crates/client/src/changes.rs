@@ -78,7 +78,8 @@ impl Feed {
                     }
                     sleep(RETRY_AFTER).await;
                 }
-                page => return page,
+                // The stream has gone past a page that could not be read, and the cursor has not.
+                page => return page.inspect_err(|_| self.stream = None),
             }
         }
     }

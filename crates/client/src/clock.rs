@@ -12,9 +12,14 @@ use ledgerline_model::{Date, limits};
 const MOST_LEAD_MS: u64 = 2 * limits::ID_AHEAD.as_millis() as u64;
 /// If the wall clock has gained or lost this much on the steady one, it has been set.
 const STEP_MS: u64 = 1_000;
+/// Answers without a date count only once they have gone on so long. Another coordinator may know it.
+const UNDATED_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Clock(Mutex<Option<Reading>>);
+pub struct Clock {
+    reading: Mutex<Option<Reading>>,
+    undated_since: Mutex<Option<Instant>>,
+}
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -37,12 +42,21 @@ impl Now {
 impl Clock {
     /// Takes the answer to a question that was asked `took` ago. Zero stands for no date.
     pub fn hear(&self, latest_ms: u64, took: Duration, now: Now) {
+        let mut undated_since = self.undated_since.lock().unwrap_or_else(PoisonError::into_inner);
+        if latest_ms == 0
+            && !self.is_checked(now)
+            && now.steady - *undated_since.get_or_insert(now.steady) < UNDATED_FOR
+        {
+            return;
+        }
+        *undated_since = None;
         let lead_ms = match latest_ms {
             0 => self.lead_ms(now).unwrap_or(0),
             _ => now.wall_ms.saturating_sub(latest_ms.saturating_add(took.as_millis() as u64)),
         };
         let lead_ms = if lead_ms > MOST_LEAD_MS { 0 } else { lead_ms };
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Some(Reading { at: now, lead_ms });
+        *self.reading.lock().unwrap_or_else(PoisonError::into_inner) =
+            Some(Reading { at: now, lead_ms });
     }
 
     /// Whether a coordinator has answered since this machine's clock was last set.
@@ -55,7 +69,8 @@ impl Clock {
     }
 
     fn lead_ms(&self, now: Now) -> Option<u64> {
-        let Reading { at, lead_ms } = (*self.0.lock().unwrap_or_else(PoisonError::into_inner))?;
+        let Reading { at, lead_ms } =
+            (*self.reading.lock().unwrap_or_else(PoisonError::into_inner))?;
         let expected_ms = at.wall_ms + (now.steady - at.steady).as_millis() as u64;
         (now.wall_ms.abs_diff(expected_ms) < STEP_MS).then_some(lead_ms)
     }
@@ -86,6 +101,16 @@ mod tests {
             clock.hear(0, took, now);
             assert_eq!(clock.date_ms(now), dated_ms, "an answer without a date changes nothing");
         }
+    }
+
+    #[test]
+    fn answers_without_a_date_count_only_once_the_others_have_had_their_time() {
+        let (clock, now) = (Clock::default(), at(DATE_MS));
+        clock.hear(0, Duration::ZERO, now);
+        assert!(!clock.is_checked(now));
+        let later = Now { wall_ms: DATE_MS + 1_000, steady: now.steady + UNDATED_FOR };
+        clock.hear(0, Duration::ZERO, later);
+        assert!(clock.is_checked(later));
     }
 
     #[test]

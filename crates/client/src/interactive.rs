@@ -66,6 +66,10 @@ impl Client {
                 continue;
             }
             let value = value?;
+            // A run that did nothing takes its place at a snapshot, as one does that only read.
+            if transaction.basis.is_none() && transaction.ops.is_empty() {
+                transaction.read(Vec::new()).await?;
+            }
             self.check_clock().await;
             let (id, is_sent) = (self.new_id(), !transaction.doomed);
             let WithSeats { outcome: mut verdict, at, .. } =
@@ -96,8 +100,8 @@ impl Client {
     /// once however often it is called, and [`Self::resolve`] tells what became of it.
     ///
     /// The value is `None` unless the verdict is known to be about this call's run of `body`. So it
-    /// is `None` when another call has committed or cancelled the id, and beside "unknown", since what
-    /// `resolve` then finds may be another call's commit.
+    /// is `None` when another call has committed or cancelled the id, beside an abort as `unavailable`,
+    /// which may be another call's, and beside "unknown", since so may what `resolve` then finds.
     ///
     /// An id has one outcome, so a conflict is returned and not tried again, and a call that fails
     /// or writes nothing uses the id up too. An error means that no call has committed under the id,
@@ -121,9 +125,13 @@ impl Client {
             Ok(value) => {
                 let is_sent = !transaction.ops.is_empty() && !transaction.doomed;
                 match transaction.commit_as(id).await {
+                    // These aborts may have been logged without any content, and then answer all.
                     Ok(
                         verdict @ (Verdict::Unknown(_)
-                        | Verdict::Aborted { reason: Reason::Cancelled, .. }),
+                        | Verdict::Aborted {
+                            reason: Reason::Cancelled | Reason::Unavailable,
+                            ..
+                        }),
                     ) => return Ok((verdict, None)),
                     Ok(verdict) if is_sent => return Ok((verdict, Some(value))),
                     Ok(verdict) => Some(Ok((verdict, Some(value)))),

@@ -45,6 +45,7 @@ interface Step extends Record<Text, string> {
 interface Request extends Record<"call" | "id" | "partition" | "key" | "sale", string> {
   n: number;
   placed?: boolean;
+  wrapped?: boolean;
   traceparent?: string;
   ops?: Step[];
   reads: [Step];
@@ -236,7 +237,7 @@ async function rows({ key: name, limit }: Request, at: ledgerline.ReadOptions): 
 
 async function count(
   transaction: ledgerline.Transaction,
-  { partition, key, most }: Request,
+  { partition, key, most, wrapped }: Request,
   meanwhile: ledgerline.Op[],
 ): Promise<number> {
   const fields = (await transaction.read(orders.get(partition, key)))?.value as { count: number };
@@ -244,6 +245,7 @@ async function count(
   fields.count++;
   transaction.write(orders.put(partition, key, fields));
   if (meanwhile.length > 0) await client.commit(meanwhile.splice(0));
+  if (wrapped) await Promise.any([transaction.read(orders.get(partition, key))]);
   return fields.count;
 }
 

@@ -13,6 +13,8 @@ import type { ClientOptions } from "./endpoint.js";
 const MOST_LEAD_MS = 6 * 3_600_000;
 /** If the wall clock has gained or lost this much on the steady one, it has been set. */
 const STEP_MS = 1_000;
+/** Answers without a date count only once they have gone on so long. Another coordinator may know it. */
+const UNDATED_MS = 1_000;
 /** How long the worker waits for an answer. On a busy machine it may take longer than that to start. */
 export const DATE_PATIENCE_MS = 2_000;
 
@@ -28,6 +30,7 @@ export class Clock {
   /** The wall clock less the steady one, when a coordinator last answered. */
   #originMs = Number.NaN;
   #isHopeless = false;
+  #undatedSince: number | undefined;
 
   /** A coordinator has answered since this machine's clock was last set. */
   get isChecked(): boolean {
@@ -44,6 +47,10 @@ export class Clock {
 
   /** Takes the answer to a question that was sent at `asked`. Zero stands for no date. */
   hear(latestMs: number, asked: number): void {
+    if (latestMs === 0 && !this.isChecked) {
+      this.#undatedSince ??= performance.now();
+      if (performance.now() - this.#undatedSince < UNDATED_MS) return;
+    }
     const askedMs = Date.now() - Math.ceil(performance.now() - asked);
     this.#note(latestMs === 0 ? this.leadMs : Math.max(0, askedMs - latestMs));
   }
@@ -64,6 +71,7 @@ export class Clock {
     this.#leadMs = leadMs > MOST_LEAD_MS ? 0 : leadMs;
     this.#originMs = Date.now() - performance.now();
     this.#isHopeless = false;
+    this.#undatedSince = undefined;
   }
 }
 

@@ -48,6 +48,15 @@ export function parseJson(text: string): Json {
  * whose content is not in its fields, such as a `Map` or a promise.
  */
 export function stringifyJson(document: unknown): string {
+  return stringify(document, true);
+}
+
+/** A filter that lost a member, such as one that is `undefined`, would match more than was meant. */
+export function stringifyFilter(filter: unknown): string {
+  return stringify(filter, false);
+}
+
+function stringify(document: unknown, mayDropMembers: boolean): string {
   const text = json.stringify(document, function (key, value) {
     // `value` has been through `toJSON`, which many applications give to `BigInt`.
     const digits = digitsOf(this[key]) ?? digitsOf(value);
@@ -55,7 +64,7 @@ export function stringifyJson(document: unknown): string {
     if (typeof value === "number" && !Number.isFinite(value)) {
       throw new RangeError(`JSON has no number ${value}`);
     }
-    if (isLost(this[key], value, Array.isArray(this))) {
+    if (isLost(this[key], value, mayDropMembers && !Array.isArray(this))) {
       throw new TypeError(`JSON cannot hold the value of "${key}", which is ${tagOf(this[key])}`);
     }
     return value;
@@ -74,9 +83,9 @@ function isMarked(value: unknown): value is { text: string } {
 }
 
 /** `value` is what `toJSON` has made of `given`. */
-function isLost(given: unknown, value: unknown, isInArray: boolean): boolean {
+function isLost(given: unknown, value: unknown, mayBeDropped: boolean): boolean {
   if (value === null) return Number.isNaN(given?.valueOf?.());
-  if (["undefined", "function", "symbol"].includes(typeof value)) return isInArray;
+  if (["undefined", "function", "symbol"].includes(typeof value)) return !mayBeDropped;
   const isOrdinary = /^\[object (Object|Array|String|Number|Boolean)]$/;
   if (typeof value !== "object" || Object.keys(value).length > 0) return false;
   return (

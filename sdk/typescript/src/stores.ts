@@ -1,7 +1,7 @@
 /** Descriptions of operations and reads. Nothing here talks to a cluster. */
 
 import { stringify as uuidText } from "uuid";
-import { type Json, parseJson, stringifyJson } from "./json.js";
+import { type Json, parseJson, stringifyFilter, stringifyJson } from "./json.js";
 import { only } from "./options.js";
 import {
   abortedError,
@@ -360,7 +360,7 @@ export class Documents<T = Json> {
     partition: string,
     options: ScanOptions & { where?: Record<string, Json> } = {},
   ): Scan<Item<T>> {
-    const where = options.where && stringifyJson(options.where);
+    const where = options.where === undefined ? undefined : stringifyFilter(options.where);
     const value = pb.DocScan.create({
       partition,
       ...only(options, ...PAGING, "where"),

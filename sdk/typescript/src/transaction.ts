@@ -45,6 +45,9 @@ export class Transaction {
       const value = await body(transaction);
       await transaction.#end(value);
       return { value, hasWritten: await transaction.#commit(savedId) };
+    } catch (failure) {
+      // The conflict may have been wrapped, as by `Promise.any`.
+      throw transaction.#state === "doomed" ? transaction.#doom() : failure;
     } finally {
       transaction.#state = "ended";
     }

@@ -27,6 +27,15 @@ test("an amount that may have been rounded, or has over 64 bits, is refused", ()
   }
 });
 
+test("a filter that would lose a member is refused", () => {
+  for (const lost of [undefined, () => "ann", Symbol()] as never[]) {
+    for (const where of [{ email: lost }, { buyer: { email: lost } }]) {
+      assert.throws(() => orders.scan("gala", { where: where as never }), TypeError);
+    }
+  }
+  assert.equal(stringifyJson({ email: undefined }), "{}");
+});
+
 test("a claim with a missing, misspelt or rounded field is refused", () => {
   const swap = { from: "free", value: "order" };
   for (const bad of [2.5, -1, 2 ** 32 + 2, Number.NaN, "2" as never]) {

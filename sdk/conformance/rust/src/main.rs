@@ -181,6 +181,9 @@ async fn count(client: &Client, request: &Value, saved: Option<TxnId>) -> Result
 async fn body(client: &Client, request: &Value) -> Result<Value> {
     let (client, way, ops) = (client.clone(), text(request, "key").to_owned(), ops(request));
     let body = async move |transaction: &mut ledgerline_client::Interactive| {
+        if way == "does-nothing" {
+            return Ok(());
+        }
         transaction.push(ops[0].clone());
         match way.as_str() {
             "throws" => panic!("no price"),

@@ -42,7 +42,7 @@ type request struct {
 	DSN, Finisher        string
 	Traceparent          string
 	SQL                  []string
-	Placed               bool
+	Placed, Wrapped      bool
 }
 
 // A step is an operation or a read.
@@ -398,6 +398,11 @@ func count(ctx context.Context, client *ledgerline.Client, r request) (answer, e
 		if meanwhile != nil {
 			_, err = client.Commit(ctx, meanwhile...)
 			meanwhile = nil
+		}
+		if r.Wrapped {
+			if _, err := orders.Get(r.Partition, r.Key).From(ctx, tx); err != nil {
+				return errors.New(err.Error())
+			}
 		}
 		return err
 	}

@@ -16,7 +16,7 @@ from ._changes import Changes
 from ._connections import AsyncConnections, Connections, Local, Sort, import_early, this_process
 from ._coordinators import Coordinators
 from ._interactive import Interactive
-from ._outcomes import Aborted, Committed, Rejected
+from ._outcomes import Aborted, Committed, Rejected, Unavailable
 from ._stores import Op, Page, Read
 from ._sync import run_blocking
 from ._tasks import (
@@ -121,10 +121,11 @@ class AsyncClient:
         stores: Sequence[str] = (),
         partition_prefix: str | None = None,
     ) -> AsyncIterator[Changes]:
-        while True:
+        while not self._connections.get().is_closed:
             page = await self._run(self._cluster.changes(after, stores, partition_prefix))
             after = page.through
             yield page
+        raise Unavailable("the client is closed")
 
     async def timestamp_at(self, date: datetime) -> str:
         return await self._run(self._cluster.timestamp_at(date))
@@ -223,6 +224,9 @@ class AsyncTransaction(Interactive):
             while sys.getrefcount(self) > references and (strays := self._strays()):
                 if not await end_by_cancellation(strays, self._cluster.timeout):
                     self._end(work, has_stray_work=True)
+        except Exception:
+            self._stop_if_doomed()
+            raise
         finally:
             self._close()
         for task in started.tasks:

@@ -31,6 +31,8 @@ T = TypeVar("T")
 TIMESTAMPS_PATH = "/v1/timestamps"
 # How long one coordinator has before the next is asked.
 PATIENCE = 1.0
+# However short the timeout, one coordinator's silence does not end the feed.
+FEED_TIMEOUT = 2.5 * PATIENCE
 # In bytes a second. A large commit has the time that it would take at this rate, too.
 SLOW_UPLOAD = 400_000
 # A coordinator is left after this many answers on end that took twice as long as the quickest, and
@@ -447,7 +449,8 @@ class Cluster:
         query |= {} if after is None else {"after": after}
         query |= {} if prefix is None else {"partition_prefix": prefix}
         cluster = self.coordinators.cluster
-        exchange = yield from self._exchange("GET", CHANGES_PATH + urlencode(query), None, None)
+        path, extra = CHANGES_PATH + urlencode(query), max(0, FEED_TIMEOUT - self.timeout)
+        exchange = yield from self._exchange("GET", path, None, None, spent=-extra)
         if cluster not in ("", self.coordinators.cluster):
             # The page may be from the cluster that this client has just left.
             return (yield from self.changes(after, stores, prefix))
@@ -499,7 +502,7 @@ class Cluster:
                 if patient is None and silences:
                     # Patience that is spent behind a firewall is lost to a slow answer.
                     is_proven = url in self.coordinators.proven()
-                    if not is_proven and not (yield from self._is_up(url, left)):
+                    if not is_proven and not (yield from self._passes("/healthz", url, left)):
                         tries += 1
                         yield back_off(tries)
                         continue
@@ -510,8 +513,9 @@ class Cluster:
                     continue
                 if patient and patient.done():
                     url, sent, reply, patient = patient_url, patient_sent, patient.result(), None
-                elif patient and id is None and (yield from self._is_up(patient_url, left)):
+                elif patient and not id and (yield from self._passes("/readyz", patient_url, left)):
                     # A read starts afresh with each send, so more of them would only make work.
+                    # But a coordinator that is cut off, and so is not ready, will never answer.
                     yield Wait(patient, min(deadline - time.monotonic(), short))
                     continue
                 else:
@@ -595,11 +599,9 @@ class Cluster:
             if not has_learnt:
                 known.layout = None
 
-    def _is_up(self, url: str, left: float) -> Call[bool]:
+    def _passes(self, check: str, url: str, left: float) -> Call[bool]:
         wait = min(left, PATIENCE)
-        reply = yield Send(
-            "GET", url, "/healthz", None, wait, lambda status, _: status < 500, "again"
-        )
+        reply = yield Send("GET", url, check, None, wait, lambda status, _: status < 500, "again")
         return isinstance(reply, Answer)
 
 

@@ -18,6 +18,8 @@ MOST_LEAD_S = 6 * 3600
 STEP_S = 1.0
 # An answer that took longer would hide as much of the lead.
 PROMPT_S = 1.0
+# Answers without a date count only once they have gone on so long. Another coordinator may know it.
+UNDATED_S = 1.0
 
 
 class Clock:
@@ -28,6 +30,7 @@ class Clock:
         self._most_lead_s = math.inf if takes_any_lead else MOST_LEAD_S
         # The wall clock less the steady one when a coordinator last answered, and the lead then.
         self._reading = math.nan, 0.0
+        self._undated_since = math.inf
 
     @classmethod
     def of_any_client(cls) -> "Clock":
@@ -38,6 +41,11 @@ class Clock:
     def hear(self, headers: Mapping[str, str], asked: float) -> None:
         wall, steady, told = time.time(), time.monotonic(), headers.get(DATE_HEADER, "")
         lead = self._lead()
+        if lead is None and not told.isdecimal():
+            self._undated_since = min(self._undated_since, steady)
+            if steady - self._undated_since < UNDATED_S:
+                return
+        self._undated_since = math.inf
         if told.isdecimal() and (lead is None or steady - asked < PROMPT_S):
             lead = max(0, wall - (steady - asked) - int(told) / 1000)
         self._reading = wall - steady, lead if lead and lead <= self._most_lead_s else 0

@@ -144,6 +144,7 @@ class Connections:
         self.window = Window(_batches.FIRST_WINDOW, _batches.STUCK, _in_thread)
         self._options, self._batches = options, Batches(self.window)
         self._idle: Idle[httpx.Client] = Idle()
+        self.is_closed = False
 
     def take(self, step: Step) -> "Reply | Pending | None":
         if isinstance(step, Send):
@@ -157,6 +158,7 @@ class Connections:
         return None
 
     def close(self) -> None:
+        self.is_closed = True
         for connection in self._idle.close():
             connection.close()
 
@@ -259,6 +261,7 @@ class AsyncConnections:
         }
         self._options, self._batches = options, Batches(self.windows["commit"])
         self._idle: Idle[httpx.AsyncClient] = Idle()
+        self.is_closed = False
         self._rooms: dict[object, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MOST_SENDS)
         )
@@ -278,6 +281,7 @@ class AsyncConnections:
         return None
 
     async def close(self) -> None:
+        self.is_closed = True
         for connection in self._idle.close():
             await connection.aclose()
 

@@ -64,6 +64,11 @@ class Interactive:
         self._reads += reads
         return results
 
+    def _stop_if_doomed(self) -> None:
+        """The body may have caught the conflict, or wrapped it, as a `TaskGroup` does."""
+        if self._doomed:
+            self._stop()
+
     def _close(self) -> None:
         """Any write from now on is refused, and so is the run."""
         with self._lock:
@@ -99,16 +104,12 @@ class Interactive:
                 self._fail(failure)
 
     def _fail(self, failure: BaseException) -> NoReturn:
-        # A read that found a conflict has failed its task, and the body should run again.
-        if self._doomed:
-            self._stop()
+        self._stop_if_doomed()
         raise RuntimeError("the body's work failed, so nothing was written") from failure
 
     def _commit(self, id: str | None, link: dict[str, Json]) -> Call[bool]:
         """Returns whether there was anything to commit."""
-        # The body may have caught the abort, and gone on without the answer.
-        if self._doomed:
-            self._stop()
+        self._stop_if_doomed()
         if self._ops:
             # The cluster takes the same content for a resend, and tells both calls "committed".
             # No two reads get the same snapshot, so with one this run's content is its own.

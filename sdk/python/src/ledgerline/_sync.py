@@ -17,7 +17,7 @@ from ._changes import Changes
 from ._connections import Connections, Local, import_early, this_process
 from ._coordinators import Coordinators
 from ._interactive import Interactive
-from ._outcomes import Aborted, Committed, Rejected
+from ._outcomes import Aborted, Committed, Rejected, Unavailable
 from ._sends import Step
 from ._stores import Op, Page, Read
 from ._threads import GRACE_S, POLL_S, Threads
@@ -132,15 +132,16 @@ class Client:
         stores: Sequence[str] = (),
         partition_prefix: str | None = None,
     ) -> Iterator[Changes]:
-        """Pages of the transactions that commit after a timestamp, without end. Some are empty.
+        """Pages of the transactions that commit after a timestamp, until `close`. Some are empty.
 
         The defaults are the cluster's beginning, and all the stores that the token may read.
         A `partition_prefix` keeps only the operations on partitions or accounts that begin so.
         """
-        while True:
+        while not self._connections.get().is_closed:
             page = self._run(self._cluster.changes(after, stores, partition_prefix))
             after = page.through
             yield page
+        raise Unavailable("the client is closed")
 
     def timestamp_at(self, date: datetime) -> str:
         """Above every commit before that second, and below every other. It must have passed."""
@@ -238,6 +239,9 @@ class Transaction(Interactive):
         references, threads = sys.getrefcount(self), Threads()
         try:
             value = body(self)
+        except Exception:
+            self._stop_if_doomed()
+            raise
         finally:
             self._close()
         is_busy, deadline = self._unanswered_reads > 0, time.monotonic() + GRACE_S

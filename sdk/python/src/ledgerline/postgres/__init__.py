@@ -16,6 +16,7 @@ from .._outcomes import Committed
 from .._stores import Op
 from .._sync import Client
 from ._connecting import connect
+from ._guard import sole_use_of
 from ._protocol import Lost, Pending, Steps, complete, transaction
 
 __all__ = ["Lost", "Pending", "connect", "transact", "transact_async"]
@@ -45,7 +46,8 @@ def transact(
         isinstance(it, AsyncClient | AsyncConnection) for it in (client, connection, finisher)
     ):
         raise TypeError("nothing would await this body, client or connection: use transact_async")
-    return complete(transaction(client, (connection, finisher or connection), body, id, app))
+    with sole_use_of(connection):
+        return complete(transaction(client, (connection, finisher or connection), body, id, app))
 
 
 async def transact_async(
@@ -58,7 +60,9 @@ async def transact_async(
     finisher: AsyncConnection[Any] | None = None,
 ) -> Committed:
     """`transact`, for asyncio. One that is cancelled may still take effect."""
-    return await _complete(transaction(client, (connection, finisher or connection), body, id, app))
+    with sole_use_of(connection):
+        steps = transaction(client, (connection, finisher or connection), body, id, app)
+        return await _complete(steps)
 
 
 async def _complete(steps: Steps[Committed]) -> Committed:

@@ -6,7 +6,8 @@ kept in `Connection.wait`, through which psycopg does all its I/O, for any curso
 
 import copy
 import inspect
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
+from contextlib import contextmanager
 from typing import Any, NoReturn
 
 import psycopg
@@ -17,6 +18,18 @@ from ._scanner import ends_a_transaction
 
 ENDED = "the body must not commit or roll back, except to a savepoint"
 LATE = "the body has ended, so its connection takes no more SQL"
+_in_use: dict[int, object] = {}
+
+
+@contextmanager
+def sole_use_of(connection: Any) -> Iterator[None]:
+    """Of two sales on one connection, either could end the transaction that the other is in."""
+    if _in_use.setdefault(id(connection), mine := object()) is not mine:
+        raise psycopg.ProgrammingError("the connection is in a transaction already")
+    try:
+        yield
+    finally:
+        del _in_use[id(connection)]
 
 
 class Guard:

@@ -95,6 +95,7 @@ public final class Driver {
 
   record Request(
       boolean placed,
+      boolean wrapped,
       int n,
       String call,
       UUID id,
@@ -453,6 +454,10 @@ public final class Driver {
           String edited = text.substring(0, found.start()) + count + text.substring(found.end());
           transaction.write(ORDERS.put(request.partition(), request.key(), edited));
           commitOnce(client, meanwhile);
+          if (request.wrapped()) {
+            var read = ORDERS.get(request.partition(), request.key());
+            CompletableFuture.runAsync(() -> transaction.read(read), Runnable::run).join();
+          }
           return count;
         };
     Map<String, Object> said = new HashMap<>(Map.of("outcome", "committed"));

@@ -4,6 +4,8 @@ import dev.ledgerline.LedgerlineClient;
 import dev.ledgerline.Op;
 import dev.ledgerline.OutcomeUnknownException;
 import dev.ledgerline.Postgres;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -15,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The driver's call {@code postgres}. */
 final class WithSql {
@@ -46,8 +49,10 @@ final class WithSql {
             return ops;
           };
       try {
+        Connection shared =
+            "overtaken".equals(request.key()) ? overtaking(raw, postgres, body) : raw;
         return Driver.outcome(
-            postgres.transact(raw, finisher, Optional.ofNullable(request.id()), body));
+            postgres.transact(shared, finisher, Optional.ofNullable(request.id()), body));
       } finally {
         late.forEach(it -> new FutureTask<>(it).run());
       }
@@ -56,6 +61,20 @@ final class WithSql {
     } catch (SQLException failure) {
       return Map.of("outcome", failure.toString());
     }
+  }
+
+  /** As a sale first touches this, a second begins on it. */
+  private static Connection overtaking(Connection raw, Postgres postgres, Postgres.Body body) {
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (isFirst.getAndSet(false)) {
+            new FutureTask<>(() -> postgres.transact((Connection) proxy, body)).run();
+          }
+          return method.invoke(raw, arguments);
+        };
+    Class<?>[] types = {Connection.class};
+    return (Connection) Proxy.newProxyInstance(WithSql.class.getClassLoader(), types, handler);
   }
 
   private static Statement statementOf(Connection raw, Connection connection, String way)

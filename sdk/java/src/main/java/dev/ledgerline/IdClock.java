@@ -18,9 +18,17 @@ final class IdClock {
   /** If the wall clock has gained or lost this much on the steady one, it has been set. */
   private static final long STEP_MS = 1_000;
 
+  /**
+   * Answers without a date count only once they have gone on so long. Another coordinator may know
+   * it.
+   */
+  private static final long UNDATED_MS = 1_000;
+
   private record Reading(long wallMs, long steadyNanos, long leadMs) {}
 
   private volatile Optional<Reading> last = Optional.empty();
+
+  private Optional<Long> undatedSinceNanos = Optional.empty();
 
   /** A caller has waited in vain since the last reading. */
   volatile boolean isHopeless;
@@ -38,6 +46,13 @@ final class IdClock {
   void hear(long latestMs, long askedNanos) {
     long wallMs = System.currentTimeMillis();
     long now = System.nanoTime();
+    if (latestMs == 0 && !isChecked()) {
+      undatedSinceNanos = undatedSinceNanos.or(() -> Optional.of(now));
+      if (NANOSECONDS.toMillis(now - undatedSinceNanos.get()) < UNDATED_MS) {
+        return;
+      }
+    }
+    undatedSinceNanos = Optional.empty();
     long leadMs =
         latestMs == 0
             ? leadMs(wallMs).orElse(0L)

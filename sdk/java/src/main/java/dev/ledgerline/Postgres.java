@@ -3,8 +3,11 @@ package dev.ledgerline;
 import dev.ledgerline.v1.Rejection;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -71,6 +74,10 @@ public final class Postgres implements AutoCloseable {
    */
   private static final long TRUSTED_MS = 60_000;
 
+  /** Of two sales on one connection, either could end the transaction that the other is in. */
+  private static final Set<Connection> IN_USE =
+      Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+
   private final LedgerlineClient client;
   private final String prefix;
 
@@ -120,6 +127,19 @@ public final class Postgres implements AutoCloseable {
    * once however often it is called. Behind a pooler, the finisher must be from another pool.
    */
   public Committed transact(
+      Connection connection, Connection finisher, Optional<UUID> savedId, Body body)
+      throws SQLException, OutcomeUnknownException, IncompleteException {
+    if (!IN_USE.add(connection)) {
+      throw new SQLException("the connection is in a transaction already");
+    }
+    try {
+      return transactAlone(connection, finisher, savedId, body);
+    } finally {
+      IN_USE.remove(connection);
+    }
+  }
+
+  private Committed transactAlone(
       Connection connection, Connection finisher, Optional<UUID> savedId, Body body)
       throws SQLException, OutcomeUnknownException, IncompleteException {
     if (!connection.getAutoCommit() || !finisher.getAutoCommit()) {

@@ -26,7 +26,7 @@ public final class Transaction extends Reader {
   private Optional<Timestamp> snapshot = Optional.empty();
 
   /** It stays set even if the body catches the exception of the read that found a conflict. */
-  private boolean isDoomed;
+  private volatile boolean isDoomed;
 
   private volatile boolean hasEnded;
   private volatile boolean wasUsedLate;
@@ -85,6 +85,12 @@ public final class Transaction extends Reader {
     T value;
     try {
       value = body.run(this);
+    } catch (Exception failure) {
+      // The conflict may have been wrapped, as by a future's `join`.
+      if (isDoomed) {
+        throw doom();
+      }
+      throw failure;
     } finally {
       hasEnded = true;
     }
