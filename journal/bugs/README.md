@@ -507,3 +507,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [dateless-answer-passes-for-the-date](dateless-answer-passes-for-the-date.md): One coordinator that did not know the date had a fast clock's ids dated ahead
 - [two-sales-share-a-connection](two-sales-share-a-connection.md): Two sales could be under way on one connection
 - [rust-gives-a-value-with-anothers-abort](rust-gives-a-value-with-anothers-abort.md): Rust's `transact_with_id` gave its value beside another call's abort
+- [one-id-stops-the-typescript-feed](one-id-stops-the-typescript-feed.md): One hand-made id stopped every TypeScript reader of the feed

@@ -113,6 +113,17 @@ def test_amounts_and_counters_keep_all_64_bits(driver, name, amount):
     assert driver.commit(nearly) == aborted("condition_failed", 0)
 
 
+def test_an_id_with_other_variant_bits_is_read_back_everywhere(driver, auditor, name):
+    id, bank = auditor.new_id(), f"{name}/bank"
+    id = f"{id[:19]}3{id[20:]}"
+    start = committed(driver.commit(open_account(name), open_account(bank, True)))
+    committed(driver.commit(transfer(bank, name, 1), id=id))
+    assert driver.call("lookup", id=id)["id"] == id
+    entries = driver.call("scan", reads=[{"op": "ledger.entries", "account": name, "limit": 9}])
+    assert [it[0] for it in entries["results"]] == [id]
+    assert driver.call("changes", snapshot=start, id=id)["results"][-1] == [id, 1]
+
+
 def test_a_document_that_is_read_and_written_back_keeps_every_digit_and_member(driver, name):
     numbers = f"[19.90,1.0,1e3,1E+400,-0,0.10000000000000000001,{2**53 + 1},{10**21},{'7' * 5000}]"
     body = (

@@ -1,6 +1,6 @@
-import { parse, stringify, v7, validate } from "uuid";
+import { v7 } from "uuid";
 
-/** A transaction's id: a UUIDv7. */
+/** A transaction's id: a UUIDv7. The cluster takes any variant bits, which `uuid` would refuse. */
 export class Id {
   #hash: bigint | undefined;
 
@@ -16,8 +16,10 @@ export class Id {
   }
 
   static parse(text: string): Id {
-    if (!validate(text)) throw new TypeError(`${text} is not a transaction id`);
-    return new Id(Buffer.from(parse(text)));
+    if (!/^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i.test(text)) {
+      throw new TypeError(`${text} is not a transaction id`);
+    }
+    return new Id(Buffer.from(text.replaceAll("-", ""), "hex"));
   }
 
   equals(bytes: Uint8Array): boolean {
@@ -31,7 +33,7 @@ export class Id {
   }
 
   toString(): string {
-    return stringify(this.bytes);
+    return this.bytes.toString("hex").replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
   }
 }
 

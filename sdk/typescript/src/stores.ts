@@ -1,6 +1,6 @@
 /** Descriptions of operations and reads. Nothing here talks to a cluster. */
 
-import { stringify as uuidText } from "uuid";
+import { Id } from "./id.js";
 import { type Json, parseJson, stringifyFilter, stringifyJson } from "./json.js";
 import { only } from "./options.js";
 import {
@@ -468,7 +468,7 @@ function timerOf({ dueMs, version, failure }: pb.Timer): Timer {
 function entryOf({ timeMs, ...entry }: pb.Entry): Entry {
   return {
     ...entry,
-    transaction: uuidText(entry.transaction),
+    transaction: Id.of(entry.transaction).toString(),
     timestamp: timestampOf(entry.timestamp),
     time: timeMs === undefined ? undefined : new Date(Number(timeMs)),
   };
