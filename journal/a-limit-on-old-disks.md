@@ -40,7 +40,7 @@ The cluster file's number is part of its fingerprint, so an edit is refused, whe
 ## Evidence
 
 - [`old-disks.rs`](../testing/models/old-disks.txt) walks every size from 3 to 12 under every limit, from a power cut and at random, with empty disks beside the old ones. With one more old disk it breaks, except that the walks did not find that for nine and eleven members under a limit of 0.
-- [`limits.py`](../testing/models/limits.py) explores the 69 ways to raise a limit, by counts of members. Its rules for moves and parcels are only arithmetic.
+- [`limits.py`](../testing/models/limits.py) explores the 69 ways to raise a limit, by counts of members. Its rule for parcels is only arithmetic. [`holders.py`](../testing/models/holders.py) has the moves.
 - The scripts in `old_disks` stage the two histories of the proof. With as many old disks as the limit allows the group waits. With one more a seat is sold twice, and the check of the history says so.
 - The story `outages` does the same under load, with changes of the limit and moves. Four planted mistakes are caught.
 
@@ -64,4 +64,5 @@ The last row is [a bug of its own](bugs/dead-machine-slows-a-recovery.md). On 41
 - With an old disk among just enough members, the others may expose it. They then wait for one more.
 - A power cut in the second of a move needs one more member, since the newcomer does not count.
 - A coordinator whose disk is too full for a higher number stops, until there is room.
-- **A lead, by arithmetic only.** Without a limit, a newcomer of an even group that gets nothing from its predecessor joins on six answers. Five of those could go back to old disks, and the sixth be away, while the former holder returns. The planner moves a member only while seven others are in step, and all of them would have to miss the layout.
+
+Without a limit, a newcomer of an even group still joined on six answers. That was noted here as a lead that would take five old disks. [One lost disk was enough](bugs/two-majorities.md), and every newcomer now needs seven.

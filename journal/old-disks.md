@@ -17,7 +17,7 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 | | part | planted bug | model without it |
 |---|---|---|---|
 | 1 | An answer is *verified* if its giver is sound, or is catching up and passes on its floor. One that has lost data must have had that floor from verified answers itself, or have followed a leader to it. | `unverified-answers-count`, `lost-replica-answers`, `floor-kept-from-a-suspect`, `rebooted-vouch-through-the-lost`, `follower-without-a-table-is-not-believed` | loses |
-| 2 | A round has enough answers if (a) a majority of the group gave verified ones, or (b) all the others answered, only a minority is known to be bad, and a majority answered from disks that are not empty or damaged. | `rejoin-on-two-answers`, `exposed-disk-counts-as-empty`, `rejoined-replica-takes-no-floor` | loses |
+| 2 | A round has enough answers if (a) a majority of the group gave verified ones, or (b) all the others answered, only a minority is known to be bad, and a majority answered from disks that are not empty or damaged. | `rejoin-on-two-answers`, `anybody-joins-on-half`, `exposed-disk-counts-as-empty`, `rejoined-replica-takes-no-floor` | loses |
 | 3 | The last round counts only members that answered an earlier one in the same life. | `rejoin-in-one-round`, `answer-from-an-earlier-life-counts` | loses |
 | 4 | Lowering a floor takes such a round too, with only sound members as verified. | `floor-never-lowered`, `floor-lowered-on-any-word`, `floor-lowered-on-two-answers` | loses, or elects nobody |
 | 5 | **Marks.** Once its group serves, the leader notes each member's last acknowledged, replicated entry. Every message and frame carries these. A replica that lacks its own marked entry has lost data. | `marks-never-raised`, `marks-wait-for-an-entry`, `own-mark-ignored` | two leaders |
@@ -34,7 +34,7 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 
 The model is `testing/models/old-disks.rs`, and its results are beside it. It has one group, and a leader in it writes one entry, named by its
 term. So it cannot express two entries at one position (8), other groups (9, 11) or files (10, 12). Scripted tests cover those.
-In [a group of even size](bugs/coordinator-majority-is-not-enough.md), half will do for each majority of part 2, and 2(b) [does without one member](bugs/twelve-wait-for-a-dead-machine.md).
+In [a group of even size](bugs/coordinator-majority-is-not-enough.md), half will do for the last majority of part 2, and to lower a floor, [but not for 2(a)](bugs/two-majorities.md). And 2(b) [does without one member](bugs/twelve-wait-for-a-dead-machine.md).
 The last two conditions of 2(b) matter only when a majority is bad, where the model expects a loss anyway. [The simulator counts their waits](operators-in-the-simulator.md). For the last, a coordinator [counts its own disk](bugs/one-lost-and-the-rest-rebooted.md).
 Two more conditions can be taken out of the model without a loss:
 

@@ -9,6 +9,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 
 **Fixed: lost commits**
 
+- [two-majorities](two-majorities.md): A rebuilt or moved member let a group have two majorities, and a seat was sold twice
 - [bootstrap-forms-a-twin](bootstrap-forms-a-twin.md): `bootstrap` took silence for a new cluster
 - [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
 - [missed-log-of-an-overruled-history](missed-log-of-an-overruled-history.md): A replica applied missed entries that a founder had overruled

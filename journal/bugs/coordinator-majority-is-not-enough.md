@@ -15,7 +15,7 @@ stand-in would do no better, and would need a change of membership.
 
 - *Even sizes.* [The rule for old disks](../old-disks.md) asked a majority for its answers, only so as to meet every commit's quorum. In a group of twelve, six
   meet every seven. So the rule now asks for one more than the group can spare, which is the same for three and five. Seven coordinators go on if one of them has rebooted.
-  With two rebooted they [must wait](rebooted-replica-waits.md) for an eighth. Five disks may be bad at once.
+  With two rebooted they [must wait](rebooted-replica-waits.md) for an eighth. Five disks may be bad at once. That six will do [was a mistake](two-majorities.md): it now takes seven.
 - *Layout.* Wide groups are fewer: one for every three coordinators, so four for twelve. Every coordinator logs and applies every decision however many groups there are,
   and each further group only adds a log for all to sync. Each group has a leader of its own, and as next in line a node that leads nothing.
 - *Local clusters.* `medium` and `brambleway` now get the groups that `init` gives twelve coordinators on twelve hosts: four of twelve, unless told otherwise.

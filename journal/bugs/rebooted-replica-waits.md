@@ -1,6 +1,6 @@
 # A group cannot trust a rebooted replica while another is away
 
-**What you would see.** If one coordinator of three, or two of five, reboot while another of their group is away, the group waits, though a majority is up. Twelve wait if two are away and fewer than six have kept running. A shard waits so if most of a decision group restarted as it lost its leader, or since, unless that group has six members or more, and [in rarer cases](../../docs/recovery.md#shards-that-refound-themselves).
+**What you would see.** If one coordinator of three, or two of five, reboot while another of their group is away, the group waits, though a majority is up. Twelve wait if two are away and fewer than seven have kept running, and six if two are away and another reboots. A shard waits so if most of a decision group restarted as it lost its leader, or since, unless that group has six members or more, and [in rarer cases](../../docs/recovery.md#shards-that-refound-themselves).
 
 **What to do.** Bring the other back, or [vouch](../../docs/recovery.md#after-a-power-cut). If few disks can ever be old, [say so in advance](../a-limit-on-old-disks.md), and a majority does not wait.
 
@@ -16,6 +16,8 @@ the second, where serving would sell that seat again. Only one disk of three is 
 A node that restarts without a reboot can tell the two apart, by its witness in the machine's memory. See [one lost and one rebooted](../one-lost-and-one-rebooted.md).
 
 **With twelve.** Two are away after a power cut. They and five of the ten may have made a sale, and those five gone back to old disks, which is a minority. So the ten wait. [Eleven do not](twelve-wait-for-a-dead-machine.md).
+
+**With half of an even group sound.** Those meet every quorum, but the rebooted one may be a copy whose original runs on with the other half. [That sold a seat twice](two-majorities.md).
 
 **With parcels.** Eleven that have heard each other used to go on even if four then left. Now they wait if the longest log ends in [a parcel](../fewer-bytes-in-the-decision-logs.md#costs) that at most three of the seven have, and the four leave in the moment before the new leader has asked for pieces.
 One returner or a vouch ends the wait. Four denials cannot: the three, the five that are away and two bad disks may have been its ten holders. Unlike the rest of this page, that might be mended, by having the eleven deny the parcel as they answer each other.

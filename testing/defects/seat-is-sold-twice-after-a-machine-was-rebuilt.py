@@ -1,16 +1,15 @@
 #!/usr/bin/env python3
 """If the old machine returns after a rebuild, no commit may be lost, and two bad disks of six must do no harm.
 
-The cluster is what `init` makes of six hosts, with no setting changed. Nobody vouches, no disk is put back, and nothing depends on timing.
+The cluster is what `init` makes of its hosts, with no setting changed. Nobody vouches, and nothing depends on timing.
 
-1. A partition cuts off three hosts, X among them. They keep running. Nothing is sold.
-2. The operator rebuilds X on an empty disk at another address, as docs/recovery.md says for a group that has lost its majority.
-   It rejoins on the answers of the other three, and the four sell a seat to Ann.
-3. One of those three gets an empty disk, and comes up on the other side of the partition.
-   It rejoins on the answers of the old X and its two neighbours, who know of no rebuild. Those four sell the same seat to Bob.
+1. A partition cuts off half of the hosts, X among them. They keep running. Nothing is sold.
+2. The operator rebuilds X on an empty disk at another address, and Ann tries for some seats on that side.
+3. A host of that side gets an empty disk, and comes up on the other. Bob tries for the same seats there.
+4. The network is whole again, and the cluster must sell.
 
-In the control the old X is switched off before the rebuild. That side then sells nothing, and Ann keeps her seat.
-Any arguments go to `init`, such as `--old-disks 1`."""
+Either side may wait. In release 0.4 neither did: each newcomer rejoined on the answers of half, and Bob got Ann's seats.
+With `--copies` both get a copy of their disk from before the partition. Unknown options go to `init`, such as `--old-disks 2`."""
 
 import sys
 import time
@@ -18,8 +17,9 @@ import time
 sys.dont_write_bytecode = True
 from cluster import in_background, kv, new_id, require, run
 from operated import eventually
-from recovery_partitions import Divided, enter_a_network_of_its_own
+from recovery_partitions import Divided, enter_a_network_of_its_own, options
 
+ARGS, FOR_INIT = options().parse_known_args()
 ROWS = [f"row-{number}" for number in range(8)]  # enough to reach both shards
 
 
@@ -40,49 +40,39 @@ def buy(fleet: Divided, buyer: str, limit_s: float) -> dict[str, str]:
     return {row: it.result() for row, it in tries.items() if it.result()}
 
 
-def story(keeps_running: bool) -> list[str]:
-    with Divided(6, *sys.argv[1:]) as fleet:
+def check() -> tuple[bool, str]:
+    with Divided(ARGS.hosts, *FOR_INIT) as fleet:
         require(eventually(fleet.is_sound), "the new cluster is not sound")
         time.sleep(3)  # for the leaders to settle
         # X and the lost disk are in one zone, so no shard has more than one bad disk. A second zone is behind the cut.
-        x, neighbour, third = (fleet.host_of(name) for name in reversed(fleet.groups()["seats-0"]["members"]))
-        emptied, *rest = [host for host in fleet.but(x, neighbour, third) if host % 3 == x % 3] + fleet.zone_of(neighbour)
-        behind = [x, *rest]
+        x, neighbour, _ = (fleet.host_of(name) for name in reversed(fleet.groups()["seats-0"]["members"]))
+        emptied, *beside_x = (host for host in fleet.zone_of(x) if host != x)
+        behind = [x, *fleet.zone_of(neighbour), *beside_x][: ARGS.hosts // 2]
+        if ARGS.copies:
+            fleet.copy_disks(x, emptied)
 
         fleet.cut_off(*behind)
         time.sleep(2)
-        if not keeps_running:
-            fleet.stop(*fleet.on(x))
-        fleet.rebuild_elsewhere(x, 7)
+        fleet.rebuild_elsewhere(x, ARGS.hosts + 1)
         fleet.call_only(*fleet.but(*behind))
         anns = buy(fleet, "ann", 10)
-        require(anns, f"nothing is sold after the rebuild:\n{fleet.command('status').stdout}")
 
         fleet.stop(*fleet.on(emptied))
         fleet.cut_off(*behind, emptied)
         fleet.replace_disk(emptied)
-        fleet.call_only(*rest)
+        fleet.call_only(*behind[1:])
         time.sleep(5)
-        answers = [in_background(lambda id=id: fleet.call(f"/v1/transactions/{id}/resolve?timeout_ms=3000", limit_s=5)) for id in anns.values()]
-        denied = sum(it.result()[1].get("outcome") == "aborted" for it in answers)
-        twice = sorted(set(anns) & set(buy(fleet, "bob", 8)))
-        print(f"the old X {'keeps running' if keeps_running else 'is off'}: Ann got {len(anns)} seats; {denied} of those sales are called aborted; Bob got {len(twice)} of her seats")
+        denied = list(fleet.resolve(anns.values()).values()).count("aborted")
+        bobs = buy(fleet, "bob", 8)
+        twice = set(anns) & set(bobs)
+        print(f"Ann got {len(anns)} seats; {denied} of those sales are called aborted; Bob got {len(bobs)} seats, and {len(twice)} of hers")
 
         fleet.cut_off()
         fleet.call_only(*fleet.but(x))
         time.sleep(3)  # for the two sides to meet
-        took = fleet.time_to_sell(10)
-        print("with the network whole,", "nothing is sold in 10 s" if took is None else f"a sale takes {took:.1f} s")
-        forked = [line.split()[0] for line in fleet.command("status").stdout.splitlines() if "two histories" in line]
-        if forked:
-            print("with two histories:", ", ".join(forked))
-        return [f"{len(twice)} seats are sold twice"] * bool(twice) + [f"{denied} acknowledged sales are called aborted"] * bool(denied)
-
-
-def check() -> tuple[bool, str]:
-    require(not story(keeps_running=False), "the control went wrong")
-    faults = story(keeps_running=True)
-    return not faults, ", and ".join(faults) or "Ann keeps her seats"
+        faults = [f"{len(twice)} seats are sold twice"] * bool(twice) + [f"{denied} acknowledged sales are called aborted"] * bool(denied)
+        faults += fleet.faults_once_whole([*anns.values(), *bobs.values()])
+        return not faults, ", and ".join(faults) or "no seat is sold twice, and sales resume"
 
 
 enter_a_network_of_its_own()

@@ -1,4 +1,4 @@
-"""A limit on old disks: how it is raised, and what it means for moves and parcels.
+"""A limit on old disks: how it is raised, and what it means for parcels.
 
 See journal/a-limit-on-old-disks.md. old-disks.rs has the rounds by which a replica rejoins.
 Here a round is one step, and members that are alike are only counted.
@@ -74,11 +74,6 @@ def raising(size: int, before: int, after: int, unconfirmed: int = 0, ignores: b
     return explore(Group(size - unconfirmed, unconfirmed), steps, is_broken)
 
 
-def moving(size: int, limit: int, witnesses: int) -> bool:
-    """Whether a former holder can go on unaware of its successor, whom so many have answered."""
-    return 1 + (size - 1 - witnesses) + limit >= needed(size, limit)
-
-
 def parcel(limit: int, denials: int) -> str:
     """Any four of twelve pieces give a parcel back, and it is named once ten have theirs."""
     if 12 - 10 + limit >= denials:
@@ -90,11 +85,9 @@ def parcel(limit: int, denials: int) -> str:
 
 
 def report(
-    name: str, verdict: Callable[..., object], cases: list[tuple[int, ...]], must_hold: bool
+    name: str, verdict: Callable[..., str], cases: list[tuple[int, ...]], must_hold: bool
 ) -> None:
-    broken = [
-        (case, said) for case in cases if (said := verdict(*case)) is True or "BROKEN" in str(said)
-    ]
+    broken = [(case, said) for case in cases if "BROKEN" in (said := verdict(*case))]
     print(f"{name}: {len(cases) - len(broken)} of {len(cases)} cases hold.", *broken[-1:])
     assert must_hold != bool(broken)
 
@@ -119,13 +112,6 @@ if __name__ == "__main__":
         rises,
         False,
     )
-    report(
-        "built, a majority answers a newcomer",
-        lambda n, old: moving(n, old, majority(n)),
-        limits,
-        True,
-    )
-    report("wrong, half do", lambda n, old: moving(n, old, minority(n) + 1), limits, False)
     of_twelve: list[tuple[int, ...]] = [(limit,) for limit in range(5)]
     report(
         "built, three denials more than the limit",

@@ -11,12 +11,12 @@ pub struct Quorums {
 
 impl Quorums {
     /// For a group of so many members.
-    pub fn of(size: usize) -> Self {
+    pub const fn of(size: usize) -> Self {
         Self { size }
     }
 
     /// Any two sets of this many members have one in common.
-    pub fn majority(self) -> usize {
+    pub const fn majority(self) -> usize {
         self.size / 2 + 1
     }
 
@@ -26,7 +26,7 @@ impl Quorums {
     }
 
     /// How many members the group can do without.
-    pub fn spare(self) -> usize {
+    pub const fn spare(self) -> usize {
         self.size - self.majority()
     }
 
@@ -50,13 +50,19 @@ impl Quorums {
         members > self.spare()
     }
 
+    /// Whether so many others may let a disk take a member's place. Half will not do: the other half, with the disk
+    /// that had the place before, could then let another in, and each side would have a quorum.
+    pub fn admits_a_holder(self, others: usize) -> bool {
+        self.is_majority(others)
+    }
+
     /// Whether those that are left without so many can still elect and replicate.
     pub fn goes_on_without(self, absent: usize) -> bool {
         !self.meets_every_quorum(absent)
     }
 
     /// How many disks may be lost, damaged or old at once.
-    pub fn minority(self) -> usize {
+    pub const fn minority(self) -> usize {
         (self.size - 1) / 2
     }
 
@@ -65,6 +71,17 @@ impl Quorums {
     /// forgotten that the number was raised.
     pub fn needed_despite(self, old_disks: usize) -> usize {
         (self.spare() + 1 + old_disks).max(self.majority())
+    }
+
+    /// How many must each have a piece of something, for any members that meet every quorum to have so many pieces.
+    pub const fn holders_for(self, pieces: usize) -> usize {
+        self.size - (self.spare() + 1) + pieces
+    }
+
+    /// How many must deny having a piece to prove that there never were so many `holders`, if `bad_disks` of them
+    /// may have forgotten theirs.
+    pub const fn denials_of(self, holders: usize, bad_disks: usize) -> usize {
+        self.size - holders + 1 + bad_disks
     }
 
     /// Whether any two quorums share two members. If one is resumed from a snapshot, the other then remembers.
@@ -86,6 +103,16 @@ mod tests {
     }
 
     #[test]
+    fn any_six_of_twelve_have_four_of_ten_pieces_and_else_enough_of_them_deny() {
+        let twelve = Quorums::of(12);
+        let denials = |bad_disks| twelve.denials_of(twelve.holders_for(4), bad_disks);
+        assert_eq!((twelve.holders_for(4), denials(0), denials(twelve.minority())), (10, 3, 8));
+        for old in 0..=twelve.minority() {
+            assert!(twelve.needed_despite(old) - 3 >= denials(old), "three pieces wait: {old}");
+        }
+    }
+
+    #[test]
     fn each_answer_agrees_with_a_search_of_all_sets_of_members() {
         for size in 1..=9 {
             let (quorums, count) = (Quorums::of(size), |set: u32| set.count_ones() as usize);
@@ -102,6 +129,9 @@ mod tests {
                 let is_left = |kind: &[u32]| kind.iter().any(|it| it & set == 0);
                 let goes_on = is_left(&replicating) && is_left(&electing);
                 assert_eq!(quorums.goes_on_without(count(set)), goes_on);
+                // The rest, which has the former holder, must be too few to admit anybody.
+                let is_safe = meets_all && !quorums.meets_every_quorum(size - count(set));
+                assert_eq!(quorums.admits_a_holder(count(set)), is_safe);
             }
         }
     }

@@ -197,7 +197,6 @@ impl Guard {
             members: step.view.links.len(),
             asker: self.as_asker(step.view),
             limit: self.limit(step.view),
-            has_just_moved: self.has_just_moved(step.view),
         };
         match self.standing.hear(sender, nonce, answer, own, step.rng) {
             Some(AfterRound::TakeGeneration) => {

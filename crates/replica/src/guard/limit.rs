@@ -8,10 +8,8 @@
 //!    the limit. Nor do a newcomer's inherited files, which lack what it may have promised on a disk that it has lost.
 //! 3. A member ignores the answer of one whose layout allows more old disks than its own. Every round has an answer
 //!    from a good disk. So once all coordinators have stored a higher number, nobody rejoins before it has that too.
-//! 4. A newcomer needs the answers of a majority without itself. Its predecessor's disk is intact, and is no old one,
-//!    so whoever would go on with that must hear of the move.
 //!
-//! `testing/models/old-disks.rs` models the first two rules, and `testing/models/limits.py` the others.
+//! `testing/models/old-disks.rs` models the first two rules, and `testing/models/limits.py` the third.
 
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +42,7 @@ impl Guard {
     }
 
     /// By its layout or by its files, since either may be stale.
-    pub(super) fn has_just_moved(&self, view: &View) -> bool {
+    fn has_just_moved(&self, view: &View) -> bool {
         view.tenure().is_new || self.standing.has_only_inherited
     }
 }

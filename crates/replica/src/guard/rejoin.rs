@@ -7,14 +7,16 @@
 //!    the group has given *verified* ones, or if all the others have answered and only a minority is
 //!    known to have lost data. Either way each commit quorum has a member whose answer is true. An empty or
 //!    damaged disk adds nothing to what the rest know, so the second way needs a majority besides those, of which
-//!    a coordinator that asks may be one. In a group of even size, half will do for either majority: that too has a
-//!    member in each quorum. And each quorum has two good disks there, so the second way soon does without one member.
+//!    a coordinator that asks may be one. In a group of even size, half will do for that: it too has a member in each
+//!    quorum. If that half is verified, the rest may all have lost data. And each quorum has two good disks there,
+//!    so the second way soon does without one member.
 //!    A replica's answer is verified once it is catching up, if it has lost nothing or is itself *informed*.
-//! 2. Only members that have answered an earlier round in the same life count in the last. That round
+//! 2. After the first round it takes a new generation for its seat (see `marks`). Its disk may be a copy,
+//!    or stand in for another, and the machine that has the other must be shut out. So must a newcomer's predecessor.
+//!    That is why half will not do for the first way: that machine and the other half could let another replica in.
+//! 3. Only members that have answered an earlier round in the same life count in the last. That round
 //!    made them deaf to its past lives (see `link`, and `hearsay` for the rest). Whatever was replicated
 //!    with the help of those lives is by then on one of their disks, so the last round hears of it.
-//! 3. After the first round it takes a new generation for its seat (see `marks`). Its disk may be a copy,
-//!    or stand in for another, and the machine that has the other must be shut out.
 //! 4. It adopts the highest term, counts its vote in that term as spent, and takes the furthest
 //!    log position as its *floor*.
 //! 5. It *catches up*: it follows, but neither stands for election nor votes for a log below the
@@ -23,11 +25,12 @@
 //! The floor may be an entry that was never replicated, and that only a dead member has. So while a
 //! replica of five or more catches up without a leader, it goes on asking, and the lowest floor of any round will do.
 //! Those later rounds go only by what is on disk, or replicas would keep each other waiting. So in them
-//! only a sound replica's answer is verified. A replica that has lost data never lowers its floor.
+//! only a sound replica's answer is verified, and half of an even group will do, since the asker has its seat already.
+//! A replica that has lost data never lowers its floor.
 //!
 //! An operator can make do with fewer answers: see `limit`.
 //!
-//! `testing/models/old-disks.rs` models these rules. Change it first.
+//! `testing/models/old-disks.rs` and `testing/models/holders.py` model these rules. Change them first.
 
 mod round;
 
@@ -78,7 +81,6 @@ pub struct Inquirer {
     pub members: usize,
     pub asker: Asker,
     pub limit: Option<Limit>,
-    pub has_just_moved: bool,
 }
 
 /// What a replica knows of itself when it is asked, apart from its standing.
@@ -347,7 +349,7 @@ impl Standing {
         (from, life): (Member, u64),
         nonce: u64,
         answer: Answer,
-        Inquirer { members, asker, limit, has_just_moved }: Inquirer,
+        Inquirer { members, asker, limit }: Inquirer,
         rng: &mut fastrand::Rng,
     ) -> Option<AfterRound> {
         let (lost, is_newcomer) =
@@ -372,13 +374,13 @@ impl Standing {
             probe!("an answer comes from a layout that allows more old disks");
             return None;
         }
-        (rejoin_round.limit, rejoin_round.has_just_moved) = (limit, has_just_moved);
+        (rejoin_round.limit, rejoin_round.has_rejoined) = (limit, floor.is_some());
         rejoin_round.takes_only_verified = is_newcomer;
         rejoin_round.counts_its_own_disk = asker == Asker::Member && !is_blank;
-        let before = rejoin_round.answers[from.0].replace((answer, life));
-        if before.or(rejoin_round.earlier[from.0]).is_none() {
+        if rejoin_round.latest(from).is_none() {
             rejoin_round.age_ticks = 0;
         }
+        rejoin_round.answers[from.0] = Some((answer, life));
         rejoin_round.hear_of_term(answer.term);
         rejoin_round.floor = rejoin_round.floor.max(reach);
         if !rejoin_round.suffices(false, verified, lost, members) {
@@ -426,7 +428,7 @@ impl Standing {
     /// `None` unless it is a suspect, and each of them has answered.
     fn answers_of(&self, peers: impl Iterator<Item = Member>) -> Option<Vec<Answer>> {
         let Phase::Suspect { rejoin_round, .. } = &self.phase else { return None };
-        peers.map(|it| Some(rejoin_round.answers[it.0].or(rejoin_round.earlier[it.0])?.0)).collect()
+        peers.map(|it| rejoin_round.latest(it)).collect()
     }
 
     /// Whether it is a suspect that has lost data, every peer has answered, and one that has lost none has all up to that index.
@@ -443,11 +445,8 @@ impl Standing {
     /// Whether it was overruled, every peer has answered, and each that has lost nothing has a whole log of that era.
     pub(super) fn is_dispensable(&self, mut peers: impl Iterator<Item = Member>, era: u64) -> bool {
         let Phase::Suspect { rejoin_round, .. } = &self.phase else { return false };
-        let answer = |peer: Member| rejoin_round.answers[peer.0].or(rejoin_round.earlier[peer.0]);
         let will_do = |it: Answer| it.worth <= Worth::Exposed || it.is_whole && it.end.term > era;
-        self.is_overruled
-            && era > 0
-            && peers.all(|peer| answer(peer).is_some_and(|it| will_do(it.0)))
+        self.is_overruled && era > 0 && peers.all(|it| rejoin_round.latest(it).is_some_and(will_do))
     }
 
     /// Whether it is a suspect whose first round is not over.

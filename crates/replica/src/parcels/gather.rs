@@ -13,12 +13,12 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{HOLDERS, NEEDED};
+use super::{HOLDERS, NEEDED, QUORUMS};
 use crate::basics::Member;
 use crate::label::PIECES;
 
-const SOUND_DENIALS: usize = PIECES - HOLDERS + 1;
-const DENIALS: usize = SOUND_DENIALS + (PIECES - 1) / 2;
+const SOUND_DENIALS: usize = QUORUMS.denials_of(HOLDERS, 0);
+const DENIALS: usize = QUORUMS.denials_of(HOLDERS, QUORUMS.minority());
 /// Pieces are worth more than denials, which come sooner. A machine that was resumed unnoticed may even give a false one.
 const PATIENCE_TICKS: u64 = 2;
 /// Two seconds. The owner is told only then that a parcel is gone, since it may take that for a loss.
@@ -105,7 +105,7 @@ impl Gather {
             }
         }
         (sound >= SOUND_DENIALS
-            || old_disks.is_some_and(|it| sound + intact >= SOUND_DENIALS + usize::from(it))
+            || old_disks.is_some_and(|it| sound + intact >= QUORUMS.denials_of(HOLDERS, it.into()))
             || sound + intact + others >= DENIALS)
             && !self.is_rebuilding
             && tick >= self.began_tick + PATIENCE_TICKS

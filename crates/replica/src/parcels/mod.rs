@@ -22,7 +22,7 @@ pub mod outbox;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use ledgerline_model::Term;
+use ledgerline_model::{Quorums, Term};
 use raft::eraftpb::Entry;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,8 @@ use crate::label::{self, Label, PIECES};
 /// So many pieces rebuild a parcel.
 pub const NEEDED: usize = 4;
 /// So many leave that many in any half of the group.
-pub const HOLDERS: usize = PIECES / 2 + NEEDED;
+pub const HOLDERS: usize = QUORUMS.holders_for(NEEDED);
+const QUORUMS: Quorums = Quorums::of(PIECES);
 
 /// Parcels lie in a log in the order of these.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -165,7 +165,7 @@ fn two_holders_catch_up_from_old_or_empty_disks_and_five_others_leave() -> Resul
 
 /// Runs are deterministic, so a rehearsal says when the planner moves the member.
 #[test]
-fn a_holder_moves_and_six_admit_a_seventh() -> Result<()> {
+fn a_holder_moves_and_seven_admit_an_eighth() -> Result<()> {
     let [mut rehearsal, mut it] = [Twelve::new()?, Twelve::new()?];
     let leaving = it.members[9];
     let has_moved =
@@ -186,6 +186,8 @@ fn a_holder_moves_and_six_admit_a_seventh() -> Result<()> {
 
     it.each(0..5, crash);
     it.script.lose_held();
+    ensure!(it.await_a_leader(ms(2_000)).is_err(), "six have let the newcomer in");
+    it.each(4..5, start);
     it.await_a_leader(ms(5_000))?;
     ensure!(it.holders().contains(&newcomer), "the newcomer has no piece");
     it.each(0..5, start);

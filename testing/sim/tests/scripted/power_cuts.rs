@@ -262,6 +262,8 @@ fn a_coordinator_that_has_run_on_knows_no_better_but_the_last_replica_does() -> 
             (group.id, script.back_up_each(&Vec::from_iter(restored), group.id))
         }));
         script.sell_seat("1")?;
+        // For the last replica to log that the sale is replicated. The next test has one that has not.
+        script.run_for(ms(500));
         script.cluster.has_lost_data = true;
         others.iter().for_each(|&node| script.cluster.cut_power(node));
         for (group, copies) in backups {

@@ -37,7 +37,7 @@ impl Script {
         }));
     }
 
-    fn layout_that_moves(&self, from: NodeId, to: NodeId) -> Layout {
+    pub fn layout_that_moves(&self, from: NodeId, to: NodeId) -> Layout {
         let mut layout = self.cluster.topology.layout().clone();
         layout.version = Timestamp(layout.version.0 + 1);
         let member = self.cluster.topology.group(DECISION).member_of(from).unwrap();
@@ -47,7 +47,7 @@ impl Script {
         layout
     }
 
-    fn tell(&mut self, nodes: &[NodeId], layout: &Layout) {
+    pub fn tell(&mut self, nodes: &[NodeId], layout: &Layout) {
         let news = Message::Protocol(protocol::Message::Layout(AboutLayout::Here(layout.into())));
         for &node in nodes {
             self.cluster.release((if node == C0 { C1 } else { C0 }, node), codec::encode(&news));

@@ -27,7 +27,7 @@ impl Script {
         self.commit(via, vec![ops::take("block", seat, "ann")])
     }
 
-    fn doubts_its_disk(&mut self, node: NodeId) -> bool {
+    pub fn doubts_its_disk(&mut self, node: NodeId) -> bool {
         let standing = self.cluster.replica(node, DECISION).map(|it| it.standing);
         matches!(standing, Some(Standing::Suspect { .. }))
     }
@@ -69,21 +69,34 @@ fn neither_half_commits() -> Result<()> {
     script.finish()
 }
 
-/// Six answers meet every quorum of seven. Five do not: the two and the absent five may be all that have a commit.
+/// The one that has rebooted may be a copy, whose original runs on with the absent five: see `two_holders`.
 #[test]
-fn seven_go_on_if_one_of_them_has_rebooted_and_wait_if_two_have() -> Result<()> {
+fn rebooted_members_wait_for_seven_that_have_not() -> Result<()> {
     let (mut script, nodes) = (Script::of_twelve(1), coordinators());
+    nodes[..5].iter().for_each(|&node| script.cluster.crash(node));
+    script.sell_via(nodes[11], "1")?;
+    for (rebooted, seat) in [(&nodes[5..6], "2"), (&nodes[5..7], "3")] {
+        rebooted.iter().for_each(|&node| script.cluster.cut_power(node));
+        rebooted.iter().for_each(|&node| script.cluster.start(node));
+        script.run_for(ms(3_000));
+        ensure!(rebooted.iter().all(|&it| script.doubts_its_disk(it)), "they have rejoined");
+        script.cluster.start(nodes[rebooted.len() - 1]);
+        script.sell_via(nodes[11], seat)?;
+    }
+    script.finish()
+}
+
+/// It takes two old disks to make a second majority beside that original.
+#[test]
+fn seven_go_on_though_one_has_rebooted_if_only_one_disk_can_be_old() -> Result<()> {
+    let shape = Shape { coordinators: 12, replicas: 12, ..Shape::default() };
+    let (mut script, nodes) =
+        (Script::with(Setup::steady(shape).with_old_disks(1)), coordinators());
     nodes[..5].iter().for_each(|&node| script.cluster.crash(node));
     script.sell_via(nodes[11], "1")?;
     script.cluster.cut_power(nodes[5]);
     script.cluster.start(nodes[5]);
     script.sell_via(nodes[11], "2")?;
-    nodes[5..7].iter().for_each(|&node| script.cluster.cut_power(node));
-    nodes[5..7].iter().for_each(|&node| script.cluster.start(node));
-    script.run_for(ms(3_000));
-    ensure!(nodes[5..7].iter().all(|&it| script.doubts_its_disk(it)), "they have rejoined");
-    script.cluster.start(nodes[0]);
-    script.sell_via(nodes[11], "3")?;
     script.finish()
 }
 

@@ -5,7 +5,7 @@ use std::mem;
 use ledgerline_model::{Membership, Quorums};
 use serde::{Deserialize, Serialize};
 
-use crate::basics::Position;
+use crate::basics::{Member, Position};
 use crate::guard::limit::Limit;
 
 /// Half a second, for which an even group waits for its last member too. That one could expose even half of the disks.
@@ -70,9 +70,10 @@ pub(super) struct RejoinRound {
     pub(super) takes_only_verified: bool,
     /// The asker's disk has been in use, and is not known to have lost anything.
     pub(super) counts_its_own_disk: bool,
-    /// The asker's own, like the next.
+    /// The asker has rejoined, and asks only whether its floor may be lower.
+    pub(super) has_rejoined: bool,
+    /// The asker's own.
     pub(super) limit: Option<Limit>,
-    pub(super) has_just_moved: bool,
     /// Since the last member to have answered did so for the first time.
     pub(super) age_ticks: u64,
     /// The highest heard, in any of a suspect's rounds, or else in this round.
@@ -96,6 +97,10 @@ impl RejoinRound {
         for (earlier, answer) in self.earlier.iter_mut().zip(mem::take(&mut self.answers)) {
             *earlier = answer.or(*earlier);
         }
+    }
+
+    pub(super) fn latest(&self, peer: Member) -> Option<Answer> {
+        Some(self.answers[peer.0].or(self.earlier[peer.0])?.0)
     }
 
     /// With `twice`, only of those members that have answered before in the same life.
@@ -131,18 +136,15 @@ impl RejoinRound {
         let quorums = Quorums::of(members);
         let spared =
             usize::from(quorums.survives_a_resumption() && self.age_ticks >= PATIENCE_TICKS);
-        let are_verified = match self.limit.is_some() && self.has_just_moved {
-            true => quorums.is_majority(at_least(verified)),
-            false => quorums.meets_every_quorum(at_least(verified)),
-        };
-        are_verified
+        let know_every_commit = quorums.meets_every_quorum(at_least(verified));
+        let whole = at_least(Worth::Exposed) + usize::from(self.counts_its_own_disk);
+        let are_few_bad = !quorums.meets_every_quorum(bad) && quorums.meets_every_quorum(whole);
+        quorums.admits_a_holder(at_least(verified))
+            || self.has_rejoined && know_every_commit
             || !self.takes_only_verified && self.outnumbers_old_disks(twice, verified, quorums)
             || !self.takes_only_verified
                 && at_least(Worth::Lost) + spared >= members - 1
-                && !quorums.meets_every_quorum(bad)
-                && quorums.meets_every_quorum(
-                    at_least(Worth::Exposed) + usize::from(self.counts_its_own_disk),
-                )
+                && (are_few_bad || know_every_commit)
     }
 
     /// For a round that has enough answers: a floor that a majority has on whole disks, if there is one yet.

@@ -9,7 +9,7 @@ fn worth(worth: Worth) -> Answer {
 }
 
 fn member_of(members: usize, limit: Option<Limit>) -> Inquirer {
-    Inquirer { members, asker: Asker::Member, limit, has_just_moved: false }
+    Inquirer { members, asker: Asker::Member, limit }
 }
 
 /// Of a group of five. Each answer is from the life of that number, and `earlier` were all from life 1.
@@ -37,22 +37,25 @@ fn a_round_needs_a_verified_majority_or_everybody_in_the_life_that_answered_befo
 }
 
 #[test]
-fn in_a_group_of_any_size_a_round_needs_just_enough_answers_to_meet_every_quorum() {
+fn in_a_group_of_any_size_it_takes_a_majority_to_rejoin_and_half_to_lower_a_floor() {
     let answer = Some((worth(Worth::Sound), 1));
     for members in (0..=Membership::MOST).filter(|&it| Membership::is_size(it)) {
         let mut rejoin_round = RejoinRound::default();
         for answers in 1..members {
             rejoin_round.answers[answers] = answer;
+            let suffices = [false, true].map(|has_rejoined| {
+                rejoin_round.has_rejoined = has_rejoined;
+                rejoin_round.suffices(false, Worth::Floor, false, members)
+            });
             let meets_every_quorum = answers + (members / 2 + 1) > members;
-            assert_eq!(
-                rejoin_round.suffices(false, Worth::Floor, false, members),
-                meets_every_quorum
-            );
+            assert_eq!(suffices, [2 * answers > members, meets_every_quorum]);
         }
     }
 }
 
 /// A commit is missed if each of its quorum is silent or has a bad disk, as any minority of the unverified may.
+/// One of the bad may be a sound machine that has been replaced, if the rest are enough to have let its successor in.
+/// In release 0.4 half were.
 #[test]
 fn a_patient_asker_waits_exactly_while_a_commit_could_be_missed() {
     let answer = |it| Some((worth(it), 1));
@@ -70,7 +73,8 @@ fn a_patient_asker_waits_exactly_while_a_commit_could_be_missed() {
                 round.answers[..sound].fill(answer(Worth::Sound));
                 round.answers[sound..][..lost].fill(answer(Worth::Lost));
                 let (silent, unverified) = (members - 1 - heard, 1 + heard - sound);
-                let could_miss = silent + minority.min(unverified) > members / 2;
+                let bad = minority.min(unverified + usize::from(silent + unverified >= sound));
+                let could_miss = silent + bad > members / 2;
                 let goes_on = round.suffices(false, Worth::Floor, false, members);
                 assert_eq!(goes_on, !could_miss, "{members}: {heard}, {sound} sound, {lost} lost");
             }
@@ -102,7 +106,8 @@ fn under_a_limit_an_asker_goes_on_exactly_when_a_majority_could_miss_no_commit()
                 round.answers[..sound].fill(answer(Worth::Sound));
                 round.answers[sound..][..lost].fill(answer(Worth::Lost));
                 let intact = heard - lost + usize::from(is_intact);
-                let misses = |old: usize| members - intact + old.min(intact - sound) >= majority;
+                let may_be_old = intact - sound + usize::from(members - sound >= sound).min(sound);
+                let misses = |old: usize| members - intact + old.min(may_be_old) >= majority;
                 let known_bad = lost + usize::from(!is_intact);
                 let goes_on = round.suffices(false, Worth::Floor, !is_intact, members);
                 let case =
@@ -139,11 +144,10 @@ fn a_member_goes_by_its_own_limit_and_ignores_those_who_allow_more_old_disks() {
 }
 
 #[test]
-fn under_a_limit_a_newcomer_needs_a_majority_without_itself() {
+fn with_or_without_a_limit_a_newcomer_needs_a_majority_without_itself() {
     let limit = Some(Limit { old_disks: 1, is_intact: false });
-    let newcomer =
-        |limit| Inquirer { members: 12, asker: Asker::Newcomer, limit, has_just_moved: true };
-    assert_eq!(answers_needed(newcomer(None), None, Worth::Sound), Some(6));
+    let newcomer = |limit| Inquirer { members: 12, asker: Asker::Newcomer, limit };
+    assert_eq!(answers_needed(newcomer(None), None, Worth::Sound), Some(7));
     assert_eq!(answers_needed(newcomer(limit), Some(1), Worth::Sound), Some(7));
     assert_eq!(answers_needed(newcomer(limit), Some(1), Worth::Unverified), None);
 }
