@@ -19,3 +19,6 @@ Sessions that make no sales can still take every connection.
 **Test.** `test_a_sale_ends_what_is_overdue_while_no_resolver_can_connect` in `sdk/conformance/test_postgres.py`.
 
 **Cost.** One more round trip to PostgreSQL in each sale, before it holds any lock. Without a resolver, or beside one of 0.4, a sale also waits for those that are prepared as it begins.
+
+With [the other new round trip](triggers-message-cancels-every-sale.md), one Python caller's median sale took 9.0 to 11.4 ms, against 7.6 to 10.3 with the client of 0.4. That is five alternating runs of 400 sales, with 0 to 2.7 ms between the two of a pair, on a debug build and a machine at a load of 300.
+A minute of `testing/drills/postgres.py kills` then had 178 kills, 12,873 seats and the same rows, no false answer, and locks that cleared in 2.09 s.
