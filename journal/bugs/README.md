@@ -462,7 +462,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [seat-map-shows-the-shop-as-sold-out](seat-map-shows-the-shop-as-sold-out.md): The live seat map showed the example shop as sold out
 - [shop-cannot-refund-a-withdrawn-seat](shop-cannot-refund-a-withdrawn-seat.md): The example shop could not refund an order that had lost a seat
 - [mirror-says-to-drop-your-own-orders](mirror-says-to-drop-your-own-orders.md): The mirror told an operator to drop the application's own table
-- [two-mirrors-apply-a-page-twice](two-mirrors-apply-a-page-twice.md): Two mirrors behind a pooler could apply a transfer twice
 - [pipelined-sale-sells-without-its-row](pipelined-sale-sells-without-its-row.md): A sale in a psycopg pipeline sold its seat without its row
 - [failed-gather-commits-its-row-alone](failed-gather-commits-its-row-alone.md): SQL that outlived its body, or went around the guard, was committed without its sale
 - [autosave-hides-an-sql-error](autosave-hides-an-sql-error.md): With pgjdbc's `autosave`, a sale committed after an SQL error that its body hid
