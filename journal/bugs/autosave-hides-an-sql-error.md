@@ -8,6 +8,8 @@
 
 **Fix.** Java's guard remembers a statement's failure until the body itself returns to a savepoint, and fails the sale if it has not. To switch `autosave` off would have tied the client to that driver's classes.
 
+The first fix forgot the failure at any return to a savepoint, even one that was set after it, as an independent check showed (`later-savepoint-hides-an-sql-error`). Until that return the guard now refuses every other statement, as PostgreSQL does.
+
 **Test.** `test_jdbcs_own_savepoints_hide_no_error` in `sdk/conformance/test_postgres.py`.
 
 **Cost.** A hidden error that the driver raises by itself in `execute`, such as a missing parameter, now fails the sale too.

@@ -14,9 +14,11 @@
 | A lock timeout, or quicker tries by the resolver | Other buyers take the connections that come free, and a pool never frees any. |
 | End only what was prepared before the server started | It misses a failover, and the restart that follows one backend's crash. |
 
+**The first fix was incomplete.** A sale that got no answer about such a transaction went on, and waited for its row. An independent check showed the same deadlock after an outage of both sides (`buyers-shut-the-resolver-out-after-an-outage`). That sale now fails before its SQL, as unavailable, or as unknown if its id was saved.
+
 Sessions that make no sales can still take every connection.
 
-**Test.** `test_a_sale_ends_what_is_overdue_while_no_resolver_can_connect` in `sdk/conformance/test_postgres.py`.
+**Tests.** `test_a_sale_ends_what_is_overdue_while_no_resolver_can_connect` and the one after it, in `sdk/conformance/test_postgres.py`.
 
 **Cost.** One more round trip to PostgreSQL in each sale, before it holds any lock. Without a resolver, or beside one of 0.4, a sale also waits for those that are prepared as it begins.
 

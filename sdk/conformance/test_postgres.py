@@ -4,6 +4,7 @@ import subprocess
 import time
 from contextlib import contextmanager
 from itertools import product
+from uuid import UUID
 
 import pytest
 
@@ -59,6 +60,11 @@ def await_locks(shop, count):
     eventually("calls to wait for locks", lambda: len(shop.run(waits)) >= count)
 
 
+def await_no_resolver(shop):
+    no_resolver = "SELECT pg_try_advisory_xact_lock(hashtext('ledgerline resolver'))"
+    eventually("the resolver's session to end", lambda: shop.run(no_resolver) == [True])
+
+
 def make_synchronous(shop):
     shop.run("ALTER SYSTEM SET synchronous_standby_names = '*'")
     shop.run("SELECT pg_reload_conf()")
@@ -105,11 +111,22 @@ def test_a_sale_ends_what_is_overdue_while_no_resolver_can_connect(
         shop.abandon(cluster, "", id)
     auditor.commit(seats.add(name, "sold", 1), id=sold)
     shop.abandon(cluster, "another", driver.new_id())
-    no_resolver = "SELECT pg_try_advisory_xact_lock(hashtext('ledgerline resolver'))"
-    eventually("the resolver's session to end", lambda: shop.run(no_resolver) == [True])
+    await_no_resolver(shop)
     assert finish(sell(driver, shop, name))["outcome"] == "committed"
     assert totals(auditor, shop, name) == (2, 2, 1)
     assert sold in shop.run("SELECT * FROM orders")
+
+
+def test_no_sale_begins_while_what_is_overdue_has_neither_an_outcome_nor_a_resolver(
+    language, cluster, wires, shop, auditor, name
+):
+    shop.abandon(cluster, "", id := auditor.new_id())
+    await_no_resolver(shop)
+    spellings = id.encode(), UUID(id).bytes
+    wires.alter_requests = lambda data: b"" if any(it in data for it in spellings) else data
+    with driving(language, cluster, wires.urls) as driver:
+        assert finish(sell(driver, shop, name, timeout_ms=5_000))["outcome"] == "unavailable"
+    assert totals(auditor, shop, name) == (0, 0, 1)
 
 
 @pytest.fixture(scope="module", params=[("-8h", 1), ("+8h", 2), ("+48h", 0)], ids=str)
@@ -219,9 +236,16 @@ def test_a_deferred_triggers_message_cancels_nothing(driver, shop, auditor, name
 @pytest.mark.parametrize("cleanup", ["true", "false"])
 def test_jdbcs_own_savepoints_hide_no_error(driver, shop, auditor, name, cleanup):
     options = {"dsn": f"{shop.dsn}&autosave=always&cleanupSavepoints={cleanup}", "key": "hide"}
-    said = finish(sell(driver, shop, name, "SELECT 1 / 0", **options))["outcome"]
-    assert totals(auditor, shop, name) == (0, 0, 0)
-    assert "transaction is aborted" in said
+    for later in (
+        [],
+        ["SELECT 1 / 0|nested"],
+        ["SAVEPOINT a", "ROLLBACK TO a"],
+        ["SAVEPOINT a; ROLLBACK TO a"],
+        ["SAVEPOINT a|batch", "ROLLBACK TO a|query"],
+    ):
+        said = finish(sell(driver, shop, name, "SELECT 1 / 0", *later, **options))["outcome"]
+        assert totals(auditor, shop, name) == (0, 0, 0), later
+        assert "transaction is aborted" in said
     sale = sell(driver, shop, name, "SELECT 1 / 0|nested", **options)
     assert (finish(sale)["outcome"], totals(auditor, shop, name)) == ("committed", (1, 1, 0))
 

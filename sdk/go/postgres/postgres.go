@@ -94,7 +94,13 @@ func (c *Client) Transact(ctx context.Context, conn *pgx.Conn, options Options, 
 			return ledgerline.Committed{}, errors.New("ledgerline: the id is dated hours ahead of the cluster")
 		}
 	}
-	c.standIn(ctx, conn)
+	if err := c.standIn(ctx, conn); err != nil {
+		// An earlier call may have sent a saved id.
+		if options.ID != uuid.Nil {
+			return ledgerline.Committed{}, &ledgerline.UnknownError{ID: id, Cause: err}
+		}
+		return ledgerline.Committed{}, &ledgerline.UnavailableError{Cause: err}
+	}
 	ops, maySend, err := prepare(ctx, conn, id, c.prefix+id.String(), body)
 	if err != nil {
 		return ledgerline.Committed{}, err
@@ -105,15 +111,19 @@ func (c *Client) Transact(ctx context.Context, conn *pgx.Conn, options Options, 
 
 // While no resolver is connected, standIn waits for what is prepared, and ends it once it is overdue.
 // Callers that waited for its rows instead could take every connection, and shut resolvers out.
-func (c *Client) standIn(ctx context.Context, conn *pgx.Conn) {
+// So if the cluster does not answer, this fails, and the sale must not begin.
+func (c *Client) standIn(ctx context.Context, conn *pgx.Conn) error {
 	for id := range awaitUnattended(ctx, conn, c.prefix) {
 		_, err := c.bound.Resolve(ctx, id)
-		if _, isAborted := errors.AsType[*ledgerline.AbortedError](err); isAborted {
+		if unknown, ok := errors.AsType[*ledgerline.UnknownError](err); ok && unknown.Refusal == nil {
+			return fmt.Errorf("an earlier sale is prepared, and has no outcome yet: %w", unknown.Cause)
+		} else if _, isAborted := errors.AsType[*ledgerline.AbortedError](err); isAborted {
 			_, _ = finish(ctx, conn, c.prefix+id.String(), "ROLLBACK")
 		} else if err == nil {
 			_, _ = finish(ctx, conn, c.prefix+id.String(), "COMMIT")
 		}
 	}
+	return nil
 }
 
 func (c *Client) checkNew(ctx context.Context, id uuid.UUID) error {

@@ -18,7 +18,7 @@ from psycopg.pq import TransactionStatus
 from .._async import AsyncClient
 from .._calls import EXPIRED, ID_REUSED
 from .._ids import date_ms_of
-from .._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unresolvable
+from .._outcomes import Aborted, Committed, OutcomeUnknown, Rejected, Unavailable, Unresolvable
 from .._stores import Op
 from .._sync import Client
 from ._guard import Guard
@@ -135,7 +135,12 @@ def transaction(
         ):
             raise Rejected(400, "id: is dated hours ahead of the cluster", "id")
         if not earlier:
-            yield from _stand_in(client, connections[0], gid.removesuffix(id))
+            try:
+                yield from _stand_in(client, connections[0], gid.removesuffix(id))
+            except OutcomeUnknown as other:
+                why = f"an earlier sale is prepared, and has no outcome yet: {other.detail}"
+                # An earlier call may have sent a saved id.
+                raise (OutcomeUnknown(id, why) if is_saved else Unavailable(why)) from other
         outcome = earlier or (yield from _decide(client, connections[0], body, id, gid))
         return (yield from _conclude(connections[1], gid, outcome))
     finally:
@@ -171,6 +176,7 @@ def _stand_in(client: AnyClient, connection: AnyConnection, prefix: str) -> Step
     """While no resolver is connected, waits for what is prepared, and ends it once it is overdue.
 
     Callers that waited for its rows instead could take every connection, and shut resolvers out.
+    So if the cluster does not answer, this raises, and the sale must not begin.
     """
     awaited = yield from _unattended(connection, prefix)
     while not all(awaited.values()):
@@ -178,8 +184,8 @@ def _stand_in(client: AnyClient, connection: AnyConnection, prefix: str) -> Step
         found = yield from _unattended(connection, prefix)
         awaited = {id: found[id] for id in awaited if id in found}
     for id in awaited:
-        # This sale may have no need of its rows.
-        with suppress(OutcomeUnknown, psycopg.Error):
+        # Only an operator could end it, and this sale may have no need of its rows.
+        with suppress(Unresolvable, psycopg.Error):
             try:
                 yield client.resolve(id)
                 verb = "COMMIT"

@@ -31,7 +31,8 @@ final class Guard {
   private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
   private static final String IN_FAILED_TRANSACTION = "25P02";
   private static final Pattern TAKES_SQL = Pattern.compile("(exec|prepare|addBatch).*");
-  private static final Pattern RUNS_SQL = Pattern.compile("exec.*|(insert|update|delete)Row");
+  private static final Pattern RUNS_SQL =
+      Pattern.compile("exec.*|addBatch|(insert|update|delete)Row|rollback|.*Savepoint");
   private static final List<Class<?>> LEADING_TO_THE_CONNECTION =
       List.of(
           Connection.class, Statement.class, ResultSet.class, DatabaseMetaData.class, Array.class);
@@ -78,9 +79,13 @@ final class Guard {
     if (refusal != null) {
       throw refusal;
     } else if (failure != null) {
-      String why = "the transaction is aborted, by an error that the body hid";
-      throw new SQLException(why, IN_FAILED_TRANSACTION, failure);
+      throw aborted();
     }
+  }
+
+  private SQLException aborted() {
+    String why = "the transaction is aborted, by an error that the body hid";
+    return new SQLException(why, IN_FAILED_TRANSACTION, failure);
   }
 
   private SQLException refuse(String why) {
@@ -165,8 +170,11 @@ final class Guard {
       }
       boolean returns = text == null ? returnsToASavepoint : text.returnsToASavepoint();
       boolean runs = RUNS_SQL.matcher(name).matches();
-      if (name.equals("rollback") || (returns && (runs || name.equals("addBatch")))) {
+      if (name.equals("rollback") || (runs && returns)) {
         failure = null;
+      } else if (runs && failure != null) {
+        // Or the body could set a savepoint now, and return to that.
+        throw aborted();
       }
       try {
         Object result = method.invoke(target, arguments);

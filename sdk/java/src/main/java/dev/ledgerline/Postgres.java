@@ -156,7 +156,7 @@ public final class Postgres implements AutoCloseable {
         throw new SQLException("the id is dated hours ahead of the cluster");
       }
       if (earlier.isEmpty()) {
-        standIn(connection);
+        standIn(connection, savedId);
       }
       committed = earlier.isPresent() ? earlier.get() : decide(id, sql.prepare(connection, body));
     } catch (Refusal refusal) {
@@ -196,12 +196,22 @@ public final class Postgres implements AutoCloseable {
   /**
    * While no resolver is connected, waits for what is prepared, and ends it once it is overdue.
    * Callers that waited for its rows instead could take every connection, and shut resolvers out.
+   * So if the cluster does not answer, this throws, and the sale must not begin.
    */
-  private void standIn(Connection connection) throws SQLException {
+  private void standIn(Connection connection, Optional<UUID> savedId)
+      throws SQLException, OutcomeUnknownException {
     for (PreparedTransaction overdue : PreparedTransaction.awaitUnattended(connection, prefix)) {
       try {
         var unused = overdue.finish(connection, hasCommitted(overdue.id()) ? "COMMIT" : "ROLLBACK");
-      } catch (OutcomeUnknownException | SQLException leftToTheResolver) {
+      } catch (OutcomeUnknownException other) {
+        String why = "an earlier sale is prepared, and has no outcome yet: " + overdue.id();
+        if (other.refusal().isEmpty() && savedId.isPresent()) {
+          // An earlier call may have sent it.
+          throw new OutcomeUnknownException(savedId.get(), why);
+        } else if (other.refusal().isEmpty()) {
+          throw new UnavailableException(why);
+        }
+      } catch (SQLException leftToTheResolver) {
         // This sale may have no need of its rows.
       }
     }

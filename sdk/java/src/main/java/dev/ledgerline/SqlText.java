@@ -14,7 +14,7 @@ record SqlText(String words) {
       Pattern.compile(
           "(?i); (abort|commit|end|prepare transaction|rollback(?!( work| transaction)? to )) ");
   private static final Pattern TO_SAVEPOINT =
-      Pattern.compile("(?i); rollback( work| transaction)? to ");
+      Pattern.compile("(?i)(; )+rollback( work| transaction)? to ");
 
   /** The flag is the setting {@code standard_conforming_strings}. */
   static SqlText of(String sql, boolean hasStandardStrings) {
@@ -41,8 +41,9 @@ record SqlText(String words) {
     return ENDING.matcher(words).find();
   }
 
+  /** Returns whether its first statement does. */
   boolean returnsToASavepoint() {
-    return TO_SAVEPOINT.matcher(words).find();
+    return TO_SAVEPOINT.matcher(words).lookingAt();
   }
 
   private static Pattern tokenWith(String plainString) {
