@@ -5,7 +5,7 @@
 
 use std::{cmp::Ordering, mem, ops::RangeInclusive};
 
-use ledgerline_model::{Quorums, Term};
+use ledgerline_model::{Quorums, Term, layout::ClusterVersion};
 use ledgerline_protocol::probe;
 use raft::StateRole;
 
@@ -36,6 +36,8 @@ pub struct Detector {
     is_use_suspended: bool,
     /// From this term on, no leader has said that the group is in use. It may have halted, and served nobody.
     unused_since: Option<u64>,
+    /// From cluster version 19. An earlier peer would give way as well.
+    may_take_back_a_vouch: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +86,12 @@ impl Detector {
             is_in_use,
             is_use_suspended: false,
             unused_since: None,
+            may_take_back_a_vouch: false,
         }
+    }
+
+    pub fn allow_taking_back_at(&mut self, version: ClusterVersion) {
+        self.may_take_back_a_vouch = version >= ClusterVersion::PROVISIONAL_VOUCHES;
     }
 
     pub fn marks(&self) -> &Marks {
@@ -308,7 +315,17 @@ impl Detector {
         self.history.samples.compare(&theirs.samples, logged);
         let fork = self.history.fork_with(theirs)?;
         let is_undecided = theirs.era < self.marks.era().max(their_marks.era());
+        let gives_way_to = |vouched: &History, other| {
+            self.may_take_back_a_vouch && vouched.is_only_vouched_for_against(other)
+        };
         Some(match (self.history.era.cmp(&theirs.era), fork) {
+            // The disks that were missing have come back before the loss has had any effect.
+            (Ordering::Greater, Fork::Mine) if gives_way_to(&self.history, theirs) => {
+                Finding::FalseLog
+            }
+            (Ordering::Less, Fork::Theirs) if gives_way_to(theirs, &self.history) => {
+                Finding::Disagreement
+            }
             (Ordering::Less, _) if theirs.was_refounded_in_the_age_of(self.history.era) => {
                 self.overruled_by(theirs.era, log)
             }

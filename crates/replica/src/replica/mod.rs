@@ -183,6 +183,7 @@ impl Replica {
         self.guard.set_old_disks(layout.old_disks_of(&self.group));
         self.guard.allow_first_copies(layout.versions.active >= ClusterVersion::FIRST_COPIES);
         self.guard.allow_disputes_at(layout.versions.active);
+        self.guard.detector_mut().allow_taking_back_at(layout.versions.active);
     }
 
     pub fn tenure(&self) -> Timestamp {

@@ -119,6 +119,8 @@ impl History {
     pub fn replace_after(&mut self, index: u64, end: Position) {
         (self.spans, self.samples) = (self.through(index), self.samples.through(index));
         self.add(Span { term: end.term, tag: None, first: index + 1, last: end.index });
+        // It has the last table, so it must not give way to the longer logs of those that have none.
+        self.note_in_use();
     }
 
     pub fn thin_samples(&mut self, marks: &[(u64, bool)]) {
@@ -149,6 +151,13 @@ impl History {
     pub fn was_refounded_in_the_age_of(&self, term: u64) -> bool {
         let mut terms = self.spans.iter().map(|it| Term(it.term));
         terms.any(|it| it.era() > Term(term).era() && it.age() == Term(term).age())
+    }
+
+    /// Whether only an operator's word puts it in a later era than the other, which has served further.
+    pub fn is_only_vouched_for_against(&self, other: &Self) -> bool {
+        self.era > Term(self.era).era().0
+            && self.served < other.served
+            && !self.was_refounded_in_the_age_of(other.era)
     }
 
     pub fn served_index(&self) -> u64 {

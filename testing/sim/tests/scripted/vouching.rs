@@ -167,6 +167,39 @@ fn a_shard_that_needed_no_flag_halts_and_can_still_have_its_disks_back() -> Resu
     script.finds_sold(&["1"])
 }
 
+/// The same, but one of the two nodes stays away, so the word has to accept a loss.
+#[test]
+fn a_group_that_halts_after_an_accepted_loss_can_still_have_its_disks_back() -> Result<()> {
+    for group in [GroupId(2), DECISIONS] {
+        let mut script = Script::new();
+        let [a, b, c] = script.setup.topology.group(group).members.three();
+        script.cluster.crash(c);
+        script.run_for(ms(2_000));
+        script.sell_seat("1")?;
+        script.run_for(ms(1_000));
+        [a, b].into_iter().for_each(|node| script.cluster.cut_power(node));
+        script.cluster.has_lost_data = true;
+        let disk = script.cluster.swap_files(a, group, Directory::default());
+        [a, c].into_iter().for_each(|node| script.cluster.start(node));
+        script.run_for(ms(2_000));
+        script.cluster.admin(a, Admin::Vouch(group));
+        script.run_for(ms(3_000));
+        let has_halted =
+            |it| script.cluster.replica(it, group).is_some_and(|it| it.halt().is_some());
+        ensure!([a, c].into_iter().any(has_halted), "group {group}: {LOST_TRACK}");
+
+        script.expect_exposure(&[a, b, c], group);
+        [a, c].into_iter().for_each(|node| script.cluster.cut_power(node));
+        script.cluster.swap_files(a, group, disk);
+        [a, b, c].into_iter().for_each(|node| script.cluster.start(node));
+        let served =
+            script.wait(ms(5_000), |sim| sim.cluster.leader(group).context("nobody serves"));
+        served.with_context(|| format!("group {group}"))?;
+        script.finds_sold(&["1"])?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_third_that_is_still_copying_does_not_cover_for_two_lost_disks() -> Result<()> {
     let mut script = Script::leave_only_a_hollow_replica()?;
