@@ -162,6 +162,18 @@ def test_the_mirror_leaves_an_applications_tables_alone(cluster, postgres, table
     assert db.execute(listing).fetchall() == before
 
 
+def test_the_mirror_takes_a_schema_of_its_own_ahead_of_the_applications(client, postgres):
+    _, db = postgres
+    client.commit(orders.put("ann", "1", {}))
+    db.execute(
+        'CREATE TABLE orders (id int); CREATE SCHEMA "Copy"; SET search_path = "Copy", public'
+    )
+    mirror_to_postgres.make_tables(db)
+    mirror_to_postgres.copy(db, client)
+    counts = 'SELECT (SELECT count(*) FROM "Copy".orders), (SELECT count(*) FROM public.orders)'
+    assert db.execute(counts).fetchone() == (1, 0)
+
+
 def test_two_mirrors_that_share_a_session_apply_a_transfer_once(client, postgres, monkeypatch):
     """As behind a pooler. The second has fetched the same page when the first applies it."""
     _, db = postgres

@@ -509,3 +509,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [rust-gives-a-value-with-anothers-abort](rust-gives-a-value-with-anothers-abort.md): Rust's `transact_with_id` gave its value beside another call's abort
 - [one-id-stops-the-typescript-feed](one-id-stops-the-typescript-feed.md): One hand-made id stopped every TypeScript reader of the feed
 - [put-back-disks-give-way-to-a-halt](put-back-disks-give-way-to-a-halt.md): Newer disks that were put back gave way to a halted history
+- [mirror-refuses-a-schema-of-its-own](mirror-refuses-a-schema-of-its-own.md): The mirror refused a schema of its own

@@ -36,7 +36,8 @@ COLUMNS = {
 }
 COLUMNS_OF = """
 SELECT string_agg(attname || ' ' || format_type(atttypid, NULL), ', ' ORDER BY attnum)
-FROM pg_attribute WHERE attrelid = to_regclass(%s) AND attnum > 0 AND NOT attisdropped
+FROM pg_attribute WHERE attrelid = to_regclass(quote_ident(current_schema()) || '.' || %s)
+AND attnum > 0 AND NOT attisdropped
 """
 # A lock of the session would mean nothing behind a pooler.
 TAKE_TURN = "SELECT pg_advisory_xact_lock(hashtext('ledgerline mirror'))"
