@@ -145,6 +145,28 @@ def test_a_second_sale_on_the_same_connection_is_refused(cluster, shop):
     assert shop.run("SELECT * FROM orders") == ["ann"]
 
 
+def test_a_connection_may_be_behind_a_tracers_proxy(client, shop):
+    class Proxy:
+        def __init__(self, wrapped):
+            self.__wrapped__ = wrapped
+
+        def __getattr__(self, name):
+            return getattr(self.__wrapped__, name)
+
+        def __copy__(self):
+            raise NotImplementedError
+
+    def body(connection):
+        connection.execute("INSERT INTO orders VALUES ('ann')")
+        return [seats.put("gala", "1", "ann")]
+
+    with connect(shop.dsn) as connection:
+        postgres.transact(client, traced := Proxy(Proxy(connection)), body)
+        with pytest.raises(psycopg.ProgrammingError, match="must not commit"):
+            postgres.transact(client, traced, lambda _: traced.execute("ROLLBACK"))
+    assert shop.run("SELECT * FROM orders") == ["ann"]
+
+
 def test_no_cursor_and_no_name_of_the_connection_can_end_the_transaction(client, shop):
     def copy(it):
         with it.cursor().copy(ending + "; COPY orders FROM STDIN"):

@@ -29,6 +29,8 @@ Each scanner reads strings as the session's `standard_conforming_strings` says.
 
 These were argued, and not built.
 
+**The fix had a bug of its own.** A connection behind a `wrapt` proxy, as ddtrace makes, cannot be copied, so every sale on one failed (`wrapped-connection-sells-nothing`, from an independent check). The guard now goes on the connection beneath, and the body gets a copy of that, so such a tracer does not see the body's statements. The test is `test_a_connection_may_be_behind_a_tracers_proxy`.
+
 **Limits.** No gate can guard what the body was not given: the caller's own name for the connection (in Python, only after the body's end), or the driver's insides, such as `pgconn`, Go's `Rows.Conn()` and `LargeObjects`, and a `CopyManager` that is kept past the body.
 
 **Tests.** In `sdk/conformance/test_postgres.py`: `test_sql_that_outlives_its_body_is_not_committed`, `test_strings_are_read_as_the_session_reads_them`, and the endings marked `around`.

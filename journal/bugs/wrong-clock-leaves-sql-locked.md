@@ -11,8 +11,10 @@ For a slow clock, it looks up a new id too, once a minute and whenever the clock
 
 **Wrong guess.** A first version moved a slow clock's ids forward to the date that the cluster tells, and passed the tests. But that date is only an upper bound. While one coordinator is down and another's clock is fast, it would have dated a right machine's ids ahead.
 
+At first a lookup that had no answer counted as passed, as it always had for a saved id. An independent check showed that an outage then let such ids through (`slow-clock-locks-sql-during-an-outage`). Now no SQL runs until the cluster has said that the id has no outcome yet.
+
 An id that expires between its lookup and its commit still stays prepared, and the resolver logs it.
 
-**Test.** `test_a_machine_whose_clock_is_wrong_locks_nothing` in `sdk/conformance/test_postgres.py`.
+**Tests.** `test_a_machine_whose_clock_is_wrong_locks_nothing` and `test_no_sql_runs_under_an_id_whose_lookup_had_no_answer`, in `sdk/conformance/test_postgres.py`.
 
 **Cost.** One lookup a minute for each client that makes such sales.

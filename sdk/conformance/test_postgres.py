@@ -129,6 +129,26 @@ def test_no_sale_begins_while_what_is_overdue_has_neither_an_outcome_nor_a_resol
     assert totals(auditor, shop, name) == (0, 0, 1)
 
 
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_no_sql_runs_under_an_id_whose_lookup_had_no_answer(
+    language, cluster, wires, shop, auditor, name, is_saved
+):
+    shop.run("CREATE SEQUENCE runs")
+    id, now = auditor.new_id(), int(1000 * time.time()) >> 24
+    # How the ids of these hours begin, in either protocol.
+    dates = [
+        it
+        for date in (now, now + 1)
+        for it in (f"/{date:06x}".encode(), b"\x10" + date.to_bytes(3))
+    ]
+    wires.alter_requests = lambda data: b"" if any(it in data for it in dates) else data
+    with driving(language, cluster, wires.urls) as driver:
+        options = {"timeout_ms": 3_000} | ({"id": id} if is_saved else {})
+        said = finish(sell(driver, shop, name, "SELECT nextval('runs')", **options))["outcome"]
+    assert said == "unavailable" or (is_saved and said == "unknown")
+    assert (shop.run("SELECT is_called FROM runs"), shop.prepared()) == ([False], [])
+
+
 @pytest.fixture(scope="module", params=[("-8h", 1), ("+8h", 2), ("+48h", 0)], ids=str)
 def other_times(request, tmp_path_factory):
     """A cluster whose clocks differ so from the clients', and how many of two sales it takes."""

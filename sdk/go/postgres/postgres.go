@@ -87,7 +87,7 @@ func (c *Client) Transact(ctx context.Context, conn *pgx.Conn, options Options, 
 		}
 	} else {
 		committed, err := c.bound.Lookup(ctx, id)
-		if unknown, ok := errors.AsType[*ledgerline.UnknownError](err); !ok || unknown.Refusal != nil {
+		if !isUndecided(err) {
 			return c.conclude(ctx, finisher, id, committed, err)
 		}
 		if dateOf(id).Sub(dateOf(c.bound.NewID())) > mostAhead {
@@ -133,9 +133,19 @@ func (c *Client) checkNew(ctx context.Context, id uuid.UUID) error {
 	_, err := c.bound.Lookup(ctx, id)
 	if unknown, ok := errors.AsType[*ledgerline.UnknownError](err); ok && unknown.Refusal != nil {
 		return unknown.Refusal
+	} else if ok && !isUndecided(err) {
+		return &ledgerline.UnavailableError{Cause: unknown.Cause}
 	}
 	c.passedMs.Store(dateOf(id).UnixMilli())
 	return nil
+}
+
+// isUndecided is true if the cluster has said that the id has no outcome yet. Without an answer, the
+// id may have expired.
+func isUndecided(err error) bool {
+	unknown, ok := errors.AsType[*ledgerline.UnknownError](err)
+	isSilence := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, ledgerline.ErrClosed)
+	return ok && unknown.Refusal == nil && !isSilence
 }
 
 func dateOf(id uuid.UUID) time.Time {

@@ -206,7 +206,9 @@ class Exchange:
                 at = at and At(at["store"], at.get("shard"), at.get("partition"), at.get("key"))
                 raise Aborted(id, self.body["reason"], self.body.get("op"), at)
             case _:
-                raise OutcomeUnknown(id, self.body["detail"])
+                unknown = OutcomeUnknown(id, self.body["detail"])
+                unknown._is_undecided = self.status == 200
+                raise unknown
 
 
 class Cluster:

@@ -92,6 +92,9 @@ class OutcomeUnknown(Exception):
     This is not an `Error`, so that no handler of failures can take it for one.
     """
 
+    # The cluster has answered, and said that the id has no outcome yet.
+    _is_undecided = False
+
     def __init__(self, id: str, detail: str) -> None:
         super().__init__(id, detail)
         self.id, self.detail = id, detail

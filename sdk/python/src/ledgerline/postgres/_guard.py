@@ -24,17 +24,20 @@ _in_use: dict[int, object] = {}
 @contextmanager
 def sole_use_of(connection: Any) -> Iterator[None]:
     """Of two sales on one connection, either could end the transaction that the other is in."""
-    if _in_use.setdefault(id(connection), mine := object()) is not mine:
+    key = id(inspect.unwrap(connection))
+    if _in_use.setdefault(key, mine := object()) is not mine:
         raise psycopg.ProgrammingError("the connection is in a transaction already")
     try:
         yield
     finally:
-        del _in_use[id(connection)]
+        del _in_use[key]
 
 
 class Guard:
     def __init__(self, connection: Any) -> None:
-        self._connection, self._unguarded_wait = connection, connection.wait
+        # A tracer's proxy can be neither copied nor guarded.
+        self._connection: Any = inspect.unwrap(connection)
+        self._unguarded_wait = self._connection.wait
         self._has_ended, self._refusal = False, ""
 
     def run(self, body: Callable[[Any], Any]) -> Generator[Any, Any, Any]:
@@ -43,10 +46,10 @@ class Guard:
         # The body may know the connection by another name too.
         connection.wait = self._wait
         connection.commit = connection.rollback = lambda: self._refuse(ENDED)
-        lent = copy.copy(connection)
-        # It belongs to no pool, and need not be closed.
-        lent._adapters, lent._pool = connection.adapters, None
         try:
+            lent = copy.copy(connection)
+            # It belongs to no pool, and need not be closed.
+            lent._adapters, lent._pool = connection.adapters, None
             return (yield body(lent))
         finally:
             try:

@@ -157,6 +157,8 @@ def _new_id(client: AnyClient) -> Steps[str]:
         except Unresolvable as refusal:
             why = SLOW_CLOCK if refusal.status == EXPIRED else refusal.detail
             raise Rejected(refusal.status, why, "id") from None
+        except OutcomeUnknown as silence:
+            raise Unavailable(silence.detail) from None
         _passed_ms[client] = date_ms_of(id)
     return id
 
@@ -166,9 +168,10 @@ def _look_up(client: AnyClient, id: str) -> Steps[Committed | Aborted | None]:
         return cast(Committed, (yield client.lookup(id)))
     except Aborted as abort:
         return abort
-    except Unresolvable:
-        raise
-    except OutcomeUnknown:
+    except OutcomeUnknown as unknown:
+        # Without an answer, the id may have expired.
+        if not unknown._is_undecided:
+            raise
         return None
 
 

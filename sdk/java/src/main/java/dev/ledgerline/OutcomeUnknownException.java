@@ -14,18 +14,27 @@ public final class OutcomeUnknownException extends Exception {
   private final UUID id;
   private final RejectedException refusal;
 
+  /** The cluster has answered, and said that the id has no outcome yet. */
+  final boolean isUndecided;
+
   OutcomeUnknownException(UUID id, String why) {
-    this(id, why, null);
+    this(id, why, null, false);
   }
 
   OutcomeUnknownException(UUID id, RejectedException refusal) {
-    this(id, refusal.getMessage(), refusal);
+    this(id, refusal.getMessage(), refusal, false);
   }
 
-  private OutcomeUnknownException(UUID id, String why, RejectedException refusal) {
+  static OutcomeUnknownException undecided(UUID id, String why) {
+    return new OutcomeUnknownException(id, why, null, true);
+  }
+
+  private OutcomeUnknownException(
+      UUID id, String why, RejectedException refusal, boolean isUndecided) {
     super("transaction " + id + " may have committed: " + why);
     this.id = id;
     this.refusal = refusal;
+    this.isUndecided = isUndecided;
   }
 
   /** Returns the id to resolve. */

@@ -235,6 +235,8 @@ public final class Postgres implements AutoCloseable {
       } catch (OutcomeUnknownException unknown) {
         if (unknown.refusal().isPresent()) {
           throw unknown.refusal().get();
+        } else if (!unknown.isUndecided) {
+          throw new UnavailableException("the cluster has not said whether it takes a new id");
         }
       }
       passedMs.set(dateMs(id));
@@ -252,7 +254,8 @@ public final class Postgres implements AutoCloseable {
     } catch (AbortedException abort) {
       throw new Refusal(abort);
     } catch (OutcomeUnknownException unknown) {
-      if (unknown.refusal().isPresent()) {
+      // Without an answer, the id may have expired.
+      if (!unknown.isUndecided) {
         throw unknown;
       }
       return Optional.empty();

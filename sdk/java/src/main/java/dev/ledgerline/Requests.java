@@ -353,10 +353,12 @@ final class Requests {
       throw new AbortedException(
           id, outcome.getAborted(), outcome.hasAt() ? outcome.getAt() : null);
     }
+    if (outcome.hasUnknown()) {
+      throw new CompletionException(OutcomeUnknownException.undecided(id, outcome.getUnknown()));
+    }
     throw new CompletionException(
         ending.reply().hasRejected()
             ? new OutcomeUnknownException(id, new RejectedException(ending.reply().getRejected()))
-            : new OutcomeUnknownException(
-                id, outcome.hasUnknown() ? outcome.getUnknown() : ending.cause()));
+            : new OutcomeUnknownException(id, ending.cause()));
   }
 }
