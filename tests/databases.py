@@ -20,11 +20,16 @@ from harness import eventually, running, tool
 NOBODY = 65_534
 # Neither server runs as root.
 USER = None if os.geteuid() else NOBODY
+_holders = []
 
 
 def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+    """It stays bound, so that no connection takes it while its server is down."""
+    _holders.append(holder := socket.socket())
+    # The server may listen there all the same, since this does not.
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind(("127.0.0.1", 0))
+    return holder.getsockname()[1]
 
 
 def connect(dsn):
