@@ -10,7 +10,7 @@ use std::{
 use ledgerline_storage::{Access, File, Lane, PAGE_BYTES};
 use rustix::io::Errno;
 
-use super::{freeing::Freeing, turns::Turns};
+use super::{freeing::Freeing, turns::Turns, urgency};
 use crate::os;
 
 /// The most that a bulk file's writer gives the device at once.
@@ -44,13 +44,17 @@ pub fn stand_back_as(lane: Lane, is_deferrable: bool) {
     DEFERRED_UNTIL.set(deferral.map(|it| Instant::now() + it));
 }
 
+fn stands_back_as() -> Option<Lane> {
+    STANDS_BACK_AS.get().filter(|_| !urgency::is_raised())
+}
+
 fn is_deferred_at(now: Instant) -> bool {
     DEFERRED_UNTIL.get().is_some_and(|until| now < until)
 }
 
 /// After a piece of a bulk file that took this long.
 pub fn rest_after(took: Duration) -> Duration {
-    let Some(lane) = STANDS_BACK_AS.get() else { return Duration::ZERO };
+    let Some(lane) = stands_back_as() else { return Duration::ZERO };
     let for_queue = took.saturating_sub(UNQUEUED) * YIELD_FACTOR;
     let for_gentleness = if lane == Lane::Merge { took * GENTLE_FACTOR } else { Duration::ZERO };
     LONGEST_REST.min(for_queue.max(for_gentleness))
@@ -193,11 +197,11 @@ impl RealFile {
         let turns = &self.file.device.turns;
         let send_and_rest = || {
             let send = || os::write_back(&self.file, start, PIECE_BYTES as u64);
-            let (sent, took) = turns.write(STANDS_BACK_AS.get().is_none(), send);
+            let (sent, took) = turns.write(stands_back_as().is_none(), send);
             thread::sleep(rest_after(took));
             sent
         };
-        if is_deferred_at(Instant::now()) {
+        if is_deferred_at(Instant::now()) && !urgency::is_raised() {
             turns.as_one_writer(send_and_rest)
         } else {
             send_and_rest()

@@ -11,6 +11,7 @@ mod keeper;
 mod label;
 mod runtime_directory;
 mod turns;
+mod urgency;
 mod warm;
 mod witness;
 
@@ -27,8 +28,11 @@ use ledgerline_model::{Group, GroupId, NodeId, Topology};
 use ledgerline_node::HypervisorWatch;
 use ledgerline_storage::{Access, Disk, File, OpenFiles, Space, directory, tenure};
 
+#[cfg(test)]
+pub use file::rest_after;
 pub use file::stand_back_as;
 pub use runtime_directory::witness_directory;
+pub use urgency::Urgency;
 
 use self::file::{Device, RealFile, lost_if_unreadable, wait_for_room};
 use self::{held_path::HeldPath, keeper::WitnessKeeper};

@@ -14,6 +14,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
+use super::urgency;
+
 /// How long a piece waits at most. So every writer keeps some speed, whatever has become of the turns' holders.
 const PATIENCE: Duration = Duration::from_millis(200);
 const URGENT_PATIENCE: Duration = Duration::from_millis(50);
@@ -62,6 +64,9 @@ fn take_one_of(locks: &[PathBuf], patience: Duration) -> io::Result<Option<fs::F
             return turn.map(Some);
         }
         let waited = began.elapsed();
+        if waited >= URGENT_PATIENCE && urgency::is_raised() {
+            return Ok(None);
+        }
         let Some(left) = patience.checked_sub(waited) else {
             // Its holder is left with a lock that nobody asks for, so a paused node costs only one wait.
             fs::remove_dir(&locks[0])?;
@@ -134,6 +139,16 @@ mod tests {
             (is_open(), free(&neighbours))
         });
         assert_eq!((resting, is_open()), ((false, [true; 2]), true));
+    }
+
+    #[test]
+    fn a_writer_stops_waiting_for_its_turn_when_urgent_work_waits_for_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (turns, urgency) = (Turns::new(dir.path(), 1), urgency::Urgency::default());
+        let _taken = take_one_of(&turns.deferrable, Duration::ZERO).unwrap();
+        urgency.raise();
+        urgency.heed();
+        assert!(take_one_of(&turns.deferrable, 4 * DEFERRED_PATIENCE).unwrap().is_none());
     }
 
     #[test]
