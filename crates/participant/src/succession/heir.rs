@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 };
 use ledgerline_replica::{Replica, Round};
 
-use super::Inheritance;
+use super::{Inheritance, pacing::Pacing};
 use crate::state::{Entry, Progress, State, Tail};
 use crate::{DEFERRED, Setup};
 
@@ -27,11 +27,6 @@ const REPORT_PERIOD: Duration = Duration::from_millis(100);
 const SCAN_PATIENCE: Duration = Duration::from_secs(10);
 /// By now every replica that is up has been asked several times.
 const STRANDED_AFTER: Duration = Duration::from_secs(3);
-/// An heir takes the table of a parent that is selling at 12 MB/s, since it shares disks and cores with other shards.
-/// Measured: `journal/splitting-a-shard.md`.
-const PER_SCANNED_BYTE: Duration = Duration::from_nanos(80);
-/// A parent counts as selling for this long after a commit.
-const SELLING: Duration = Duration::from_secs(10);
 
 pub struct Heir {
     /// With the entries that are on their way to the log, like the next two.
@@ -42,9 +37,7 @@ pub struct Heir {
     wraps: bool,
     /// By parent.
     pulls: Vec<Pull>,
-    /// When a parcel last showed new commits, and when the next may be asked for while a table is scanned.
-    last_sale: Moment,
-    paced_until: Moment,
+    pacing: Pacing,
     reported: Option<HeirReport>,
     reporting: Every,
     /// From coordinators that have heard a moment sooner that this shard owns its slots.
@@ -105,8 +98,7 @@ impl Heir {
             tallies: state.tallies.clone(),
             wraps: succession.wraps,
             pulls: succession.parents.iter().map(pull).collect(),
-            last_sale: now,
-            paced_until: now,
+            pacing: Pacing::new(now),
             reported: None,
             reporting: Every::new(REPORT_PERIOD),
             early: Vec::new(),
@@ -206,12 +198,17 @@ impl Heir {
                 continue;
             }
             if let Some(parcel) = self.pulls[at].parcel.take_if(|_| replica.can_propose()) {
-                self.pace(at, &parcel, now);
+                self.pacing.note(
+                    succession.parents[at],
+                    &self.inheritance.cursors[at],
+                    &parcel,
+                    now,
+                );
                 replica.propose(self.entry(at, parcel, topology));
                 (self.pulls[at].ask_at, self.pulls[at].answered) = (now, now);
             }
             let cursor = &self.inheritance.cursors[at];
-            if cursor.scanned == Scanned::All || now >= self.paced_until {
+            if cursor.scanned == Scanned::All || self.pacing.allows_a_scan(now) {
                 self.pulls[at].ask(shard, cursor, setup, now, out);
             }
         }
@@ -222,6 +219,7 @@ impl Heir {
         let report = match seals.filter(|it| it.iter().copied().all(may_count)) {
             Some(seals) => HeirReport::Sealed(seals),
             None if self.pulls.iter().any(is_stranded) => HeirReport::Stranded,
+            None if self.pacing.is_outrun() => HeirReport::Stranded,
             None if self.pulls.iter().all(is_caught_up) && replica.refusal().is_none() => {
                 HeirReport::CaughtUp
             }
@@ -231,19 +229,6 @@ impl Heir {
             let news = AboutSuccession::Report(self.reported.insert(report).clone());
             let news = Message::Succession([shard, Topology::CATALOG], news.into());
             out.extend(topology.group(Topology::CATALOG).members.map(|node| (node, news.clone())));
-        }
-    }
-
-    fn pace(&mut self, at: usize, parcel: &Parcel, now: Moment) {
-        let from = &self.inheritance.cursors[at];
-        if parcel.to.progress != from.progress {
-            self.last_sale = now;
-        }
-        if parcel.to.scanned != from.scanned && now - self.last_sale < SELLING {
-            // The time that this parcel took counts, but no longer pause does.
-            let began = Moment(now.0.saturating_sub(ASK_AGAIN_AFTER.as_micros() as u64));
-            self.paced_until =
-                self.paced_until.max(began) + PER_SCANNED_BYTE * parcel.rows.len() as u32;
         }
     }
 

@@ -365,6 +365,27 @@ fn a_gateway_and_a_parent_that_have_missed_the_split_give_no_stale_read() -> Res
     script.end_the_split()
 }
 
+/// It takes 16 MB a second, and has more versions than a stretch holds by the time that the scan begins.
+#[test]
+fn a_split_gets_past_a_key_that_is_written_faster_than_a_scan_is_paced() -> Result<()> {
+    let setup = Setup::steady(Shape::default());
+    let tuning = Tuning { chunk_bytes: 64 << 10, ..setup.tuning };
+    let mut script = Script::ready_to_split(Setup { tuning, ..setup })?;
+    let map = ops::put("gala", "map", &"x".repeat(160_000));
+    for round in 0.. {
+        if round == 50 {
+            script.ask_to_replace(&[PARENT], false);
+        } else if script.cluster.topology.group(PARENT).is_retired {
+            break;
+        }
+        ensure!(round < 500, "the split is still {:?}", script.stage());
+        let ask = script.transaction(vec![map.clone()]);
+        script.send(C0, ask, ms(5_000));
+        script.run_for(ms(10));
+    }
+    script.finish()
+}
+
 /// Each parcel has one row, and a stretch ends long before a counter's versions do.
 fn in_crumbs(setup: Setup) -> Setup {
     Setup { tuning: Tuning { chunk_bytes: 16, ..setup.tuning }, ..setup }
