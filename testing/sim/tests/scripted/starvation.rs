@@ -210,6 +210,22 @@ fn one_that_also_needs_a_key_in_doubt_does_not_stop_the_sale_of_the_rest() -> Re
 }
 
 #[test]
+fn a_key_in_doubt_that_it_does_not_need_does_not_starve_it() -> Result<()> {
+    let mut script = Script::with(Setup::steady(Shape { decision_groups: 3, ..Shape::default() }));
+    script.hold(|_, message| message.carries_a_finish());
+    let ask = script.led_by(C1, vec![ops::put("gala", "in doubt", "")]);
+    script.decide(C1, ask)?;
+    script.run_for(ms(600));
+    script.keep_a_block_busy(0..4);
+    let ask = script.led_by(C0, (0..WIDE_KEYS).map(write_seat).collect());
+    let call = script.send(C0, ask, ms(5_000));
+    script.keep_a_block_busy(4..30);
+    ensure!(script.is_told_committed(call), "it was told {:?}", script.response(call));
+    script.release();
+    script.finish()
+}
+
+#[test]
 fn one_that_was_blocked_twice_gives_up_its_seat_while_its_order_stays_held() -> Result<()> {
     let mut script = Script::with_two_decision_groups();
     let order = ops::doc("ann", "1", doc::Change::Put(Json("1".into())), None);
