@@ -104,7 +104,7 @@ impl DecisionReplica {
             Applied::Decided(txn, decided) => leader.handle_decided(txn, decided, &mut cx),
             // The shard's new leader can now be told what it has missed.
             Applied::Fenced(fence) => self.ask(fence.asker, Question::Fence(fence)),
-            Applied::Dropped(shard, bytes) => leader.load.handle_dropped(shard, bytes),
+            Applied::Dropped(shard, bytes) => leader.load.handle_dropped(shard, bytes, cx.now),
             Applied::Probed(id) => leader.load.handle_probed(id.group, id, cx.now),
             Applied::Held(hold) => leader.handle_held(hold, &mut cx),
             Applied::Recalled | Applied::Followed | Applied::Ticked => {}

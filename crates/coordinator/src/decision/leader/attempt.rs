@@ -284,17 +284,44 @@ impl Attempt {
         };
     }
 
-    /// For how long a queue may stand still, if the attempt waits there while it holds keys elsewhere.
+    /// For how long a queue may stand still, if the attempt waits there while it holds keys or seats elsewhere.
     pub fn patience(&self) -> Option<Duration> {
-        let holds_keys = || self.progress.iter().any(|it| matches!(it, Progress::Voted(..)));
-        let waits = matches!(self.order, Order::OneByOne) && self.awaited_shards().next().is_some();
-        (waits && holds_keys()).then(|| STANDSTILL_WAIT * (1 << self.standstills.min(8)))
+        let holds_up_others = self.waits_with_keys()
+            || self.has_met_conflict && self.branch_ahead_of_a_mark().is_some();
+        holds_up_others.then(|| STANDSTILL_WAIT * (1 << self.standstills.min(8)))
     }
 
-    /// The next attempt will wait with that branch first, and so hold nothing meanwhile.
-    pub fn note_standstill(&mut self, at: usize) {
+    fn waits_with_keys(&self) -> bool {
+        matches!(self.order, Order::OneByOne)
+            && self.awaited_shards().next().is_some()
+            && self.progress.iter().any(|it| matches!(it, Progress::Voted(..)))
+    }
+
+    /// The branch whose vote it awaits while its seats are marked, and their own branch is held back.
+    pub fn branch_ahead_of_a_mark(&self) -> Option<usize> {
+        let claiming = self.claiming.as_ref()?;
+        let is_held_back = |at| claiming.has_a_mark(at) && self.progress[at] == Progress::Idle;
+        let marked = (0..self.progress.len()).find(|&at| is_held_back(at))?;
+        self.front().filter(|&front| front != marked)
+    }
+
+    pub fn has_yielded_its_seats(&self) -> bool {
+        self.claiming.as_ref().is_some_and(|it| it.has_yielded)
+    }
+
+    /// Returns whether it holds keys. The next attempt will then wait with that branch first, and so hold none meanwhile.
+    pub fn note_standstill(&mut self, at: usize) -> bool {
         self.standstills = self.standstills.saturating_add(1);
-        (self.order, self.trying_since) = (Order::Learned(at as u16), None);
+        let holds_keys = self.waits_with_keys();
+        if holds_keys {
+            (self.order, self.trying_since) = (Order::Learned(at as u16), None);
+        }
+        holds_keys
+    }
+
+    /// The branch that it waited for has had its vote, so the next attempt has all its time.
+    pub fn note_end_of_wait(&mut self) {
+        self.trying_since = None;
     }
 
     pub fn has_unsent_branches(&self) -> bool {

@@ -1,26 +1,35 @@
 //! Bounds the feeds. A commit stays in them for as long as its shard takes to log it, so it must first have room.
 
+use std::time::Duration;
+
 use ledgerline_model::{ByGroup, GroupId};
-use ledgerline_protocol::Branch;
+use ledgerline_protocol::{Branch, Moment};
 
 use crate::decision::feeds::{Feeds, size};
 
+/// A feed from which nothing has been dropped for so long has *stalled*. A sound shard takes a third of that.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+
 /// The leader's account of the feeds' size, with the commits that are on their way to them.
 ///
-/// Half of the room is divided among the shards, and the other half is for whoever first needs more than that. So
-/// a shard that is away cannot leave the others with none.
+/// Half of the room is divided among the shards, and the other half is for whoever first needs more than that. A share
+/// may be smaller than one commit. So the last quarter of that half, which holds the largest, is only for shards that are
+/// within their shares. And one that has stalled leaves two quarters, so that the others can still have bursts.
 pub struct FeedBudget {
     half: usize,
     share: usize,
     taken: ByGroup<usize>,
+    /// When each feed was last empty, or was shortened.
+    moved: ByGroup<Moment>,
     /// What all the shards have taken beyond their shares.
     excess: usize,
 }
 
 impl FeedBudget {
-    pub fn new(feeds: &Feeds, most_bytes: usize, shards: usize) -> Self {
+    pub fn new(feeds: &Feeds, most_bytes: usize, shards: usize, now: Moment) -> Self {
         let taken = ByGroup::from_iter(feeds.iter().map(|(shard, feed)| (shard, feed.bytes())));
-        let mut budget = Self { half: most_bytes / 2, share: 0, taken, excess: 0 };
+        let moved = ByGroup::from_iter(feeds.iter().map(|(shard, _)| (shard, now)));
+        let mut budget = Self { half: most_bytes / 2, share: 0, taken, moved, excess: 0 };
         budget.share_among(shards);
         budget
     }
@@ -31,13 +40,19 @@ impl FeedBudget {
     }
 
     /// Takes room for all of them, or returns false.
-    pub fn take(&mut self, branches: &[Branch]) -> bool {
+    pub fn take(&mut self, branches: &[Branch], now: Moment) -> bool {
         let needs = branches.iter().map(|it| (it.shard, size(&it.body)));
         let more: usize = needs.clone().map(|(shard, bytes)| self.beyond_share(shard, bytes)).sum();
         let excess = self.excess + more;
-        let fits = more == 0 || excess <= self.half;
+        let mut exceeding = needs.clone().filter(|&(it, bytes)| self.beyond_share(it, bytes) > 0);
+        let fits = more == 0 || exceeding.all(|(shard, _)| excess <= self.most_excess(shard, now));
         if fits {
-            needs.for_each(|(shard, bytes)| self.taken[shard] += bytes);
+            for (shard, bytes) in needs {
+                if self.taken[shard] == 0 {
+                    self.moved[shard] = now;
+                }
+                self.taken[shard] += bytes;
+            }
             self.excess = excess;
         }
         fits
@@ -45,7 +60,12 @@ impl FeedBudget {
 
     /// How much is taken of the half that is for whoever needs it. At one, commits are refused.
     pub fn fullness(&self) -> f64 {
-        self.excess as f64 / self.half as f64
+        self.excess as f64 / (self.half * 3 / 4) as f64
+    }
+
+    pub fn note_dropped(&mut self, shard: GroupId, bytes: usize, now: Moment) {
+        self.moved[shard] = now;
+        self.give_back(shard, bytes);
     }
 
     pub fn give_back(&mut self, shard: GroupId, bytes: usize) {
@@ -53,8 +73,64 @@ impl FeedBudget {
         self.excess -= self.beyond_share(shard, bytes);
     }
 
+    /// How far the shard may bring all the shards' excess.
+    fn most_excess(&self, shard: GroupId, now: Moment) -> usize {
+        let quarters = match self.taken[shard] {
+            1.. if now - self.moved[shard] >= STALLED_AFTER => 2,
+            taken if taken > self.share => 3,
+            _ => 4,
+        };
+        self.half * quarters / 4
+    }
+
     /// How many of so many more bytes the shard's share has no room for.
     fn beyond_share(&self, shard: GroupId, bytes: usize) -> usize {
         bytes.saturating_sub(self.share.saturating_sub(self.taken[shard]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_model::Limits;
+    use ledgerline_protocol::Tuning;
+
+    use super::*;
+
+    const SOUND: u16 = 49;
+
+    fn budget() -> FeedBudget {
+        let (half, (taken, moved)) = (Tuning::default().feed_bytes / 2, Default::default());
+        let mut budget = FeedBudget { half, share: 0, taken, moved, excess: 0 };
+        budget.share_among(50);
+        budget
+    }
+
+    fn take(budget: &mut FeedBudget, shard: u16, bytes: usize, now_ms: u64) -> bool {
+        let (risk, risky_partition) = Default::default();
+        let branch =
+            Branch { shard: GroupId(shard), risk, risky_partition, body: vec![0; bytes].into() };
+        budget.take(&[branch], Moment(1_000 * now_ms))
+    }
+
+    #[test]
+    fn shards_that_hang_leave_room_for_the_largest_commit_however_fast_they_were_written() {
+        for (hung, bytes) in [(1, 8_000), (2, 8_000), (40, 8_000), (3, 1 << 20), (2, 4 << 20)] {
+            let mut budget = budget();
+            while (0..hung).filter(|&it| take(&mut budget, it, bytes, 0)).count() > 0 {}
+            for now_ms in [0, 5_000, 10_000] {
+                let largest = Limits::DEFAULT.request_bytes;
+                assert!(take(&mut budget, SOUND, largest, now_ms), "{hung} with {bytes} bytes");
+                let taken = budget.taken[GroupId(SOUND)];
+                budget.note_dropped(GroupId(SOUND), taken, Moment(1_000 * now_ms));
+            }
+        }
+    }
+
+    #[test]
+    fn shards_that_hang_under_a_steady_load_leave_the_others_room_for_a_burst() {
+        let mut budget = budget();
+        (0..10_000).for_each(|now_ms| _ = take(&mut budget, now_ms as u16 % 10, 8_000, now_ms));
+        assert!(!take(&mut budget, 0, 8_000, 10_000));
+        assert!((0..700).all(|_| take(&mut budget, SOUND, 8_000, 10_000)));
     }
 }

@@ -144,6 +144,11 @@ impl Load {
         self.admission.is_overdue(shard, now)
     }
 
+    /// One that is only overloaded is overdue too, but goes on answering.
+    pub fn is_silent(&self, shard: GroupId, now: Moment) -> bool {
+        self.is_overdue(shard, now) && now - self.last_answer(shard) > TIMELY
+    }
+
     pub fn note_sent(&mut self, branch: &Branch, sequence: u64, now: Moment) {
         self.admission.sent(branch.shard, sequence, branch.body.len(), now);
         self.partitions.sent(branch);
@@ -184,8 +189,8 @@ impl Load {
     }
 
     /// For all of the branches, or else it returns false.
-    pub fn take_room_in_feeds(&mut self, branches: &[Branch]) -> bool {
-        self.feeds.take(branches)
+    pub fn take_room_in_feeds(&mut self, branches: &[Branch], now: Moment) -> bool {
+        self.feeds.take(branches, now)
     }
 
     /// The branches were to commit, but their id expired on its way to the log.
@@ -211,7 +216,8 @@ impl Load {
     pub fn new(group: GroupId, term: Term, feeds: &Feeds, shared: &Shared) -> Self {
         let Shared { topology, tuning, .. } = shared;
         let admission = Admission::new(group, kinds(topology), tuning.attempts);
-        let feeds = FeedBudget::new(feeds, tuning.feed_bytes, topology.shards().len());
+        let feeds =
+            FeedBudget::new(feeds, tuning.feed_bytes, topology.shards().len(), shared.clock.now);
         let partitions = Partitions::default();
         Self {
             group,
@@ -259,8 +265,8 @@ impl Load {
     }
 
     /// So many bytes have left the shard's feed.
-    pub fn handle_dropped(&mut self, shard: GroupId, bytes: usize) {
-        self.feeds.give_back(shard, bytes);
+    pub fn handle_dropped(&mut self, shard: GroupId, bytes: usize, now: Moment) {
+        self.feeds.note_dropped(shard, bytes, now);
     }
 
     /// A shard's new leader has none of what was sent to the old one, or was meant for it.

@@ -3,14 +3,17 @@
 //!
 //! A suggestion is believed no further than that. The bound puts have conditions, and if one fails, the next attempt picks
 //! again. `none_left` is a refusal like any other, and so is fenced and pledged.
+//!
+//! The seats are marked until their branch is voted on. If another must go before it, and that one's shard is silent or its
+//! queue stands still, the attempt *yields* the seats. It can then only be refused, or begin again once that branch has its vote.
 
 use std::sync::Arc;
 
 use ledgerline_model::claim::Run;
 use ledgerline_model::{GroupId, Reason, Term, Topology};
-use ledgerline_protocol::{AttemptId, Branch, CommitPlan, Reply, probe, work};
+use ledgerline_protocol::{AttemptId, Branch, CommitPlan, Decision, Finish, Reply, probe, work};
 
-use super::{Context, DecisionLeader, attempt::Awaited};
+use super::{Context, DecisionLeader, attempt::Awaited, finish};
 use crate::shared::budget::cost;
 
 pub struct Claiming {
@@ -22,6 +25,7 @@ pub struct Claiming {
     run: Option<Run>,
     /// The shard and the term of the leader that suggested it. One that was deposed may have missed better seats.
     pub picker: Option<(GroupId, Term)>,
+    pub has_yielded: bool,
 }
 
 /// What the decision leader makes of a shard's word on a claim's branch.
@@ -36,7 +40,8 @@ impl Claiming {
     /// `None` unless the plan has a claim that is not bound.
     pub fn of(plan: &CommitPlan) -> Option<Box<Self>> {
         let at = plan.unbound_branch()?;
-        Some(Box::new(Self { unbound: plan.branches.clone(), at, run: None, picker: None }))
+        let unbound = plan.branches.clone();
+        Some(Box::new(Self { unbound, at, run: None, picker: None, has_yielded: false }))
     }
 
     pub fn unbind(self, plan: &mut CommitPlan) {
@@ -50,7 +55,7 @@ impl Claiming {
 
     /// Whether that branch's shard keeps other picks away from this attempt's seats, until it is told to finish.
     pub fn has_a_mark(&self, at: usize) -> bool {
-        self.run.is_some() && self.at == at
+        self.run.is_some() && self.at == at && !self.has_yielded
     }
 
     pub fn run(&self) -> Option<&Run> {
@@ -104,7 +109,27 @@ impl DecisionLeader {
             claiming.picker = Some((shard, term));
             attempt.note_bound(at);
             attempt.send_prepares((id, floor), false, &mut self.load, cx);
+            let awaited =
+                attempt.branch_ahead_of_a_mark().map(|it| attempt.plan.branches[it].shard);
+            if awaited.is_some_and(|it| self.load.is_silent(it, cx.now)) {
+                self.yield_seats(id.sequence, cx);
+            }
             self.parcel(id.sequence, cx);
         }
+    }
+
+    /// Their shard has voted for nothing, so this need not wait as an [abort](super::aborts) does.
+    pub(super) fn yield_seats(&mut self, sequence: u64, cx: &mut Context) {
+        let (attempt, floor) = (self.attempt_id(sequence), self.attempts.floor());
+        let claiming = self.attempts.get_mut(sequence).and_then(|it| it.claiming.as_mut());
+        let Some(Claiming { picker: Some((shard, _)), has_yielded, .. }) =
+            claiming.map(Box::as_mut)
+        else {
+            return;
+        };
+        probe!("a claim yields its seats while another branch waits");
+        *has_yielded = true;
+        let (decision, timed, is_urgent) = (Decision::Abort, false, true);
+        finish::send([(*shard, Finish { attempt, floor, decision, timed, is_urgent })], cx.shared);
     }
 }

@@ -127,6 +127,10 @@ impl DecisionLeader {
                 attempt.note_blocked(at);
                 self.restart(sequence, cx);
             }
+            _ if attempt.has_yielded_its_seats() => {
+                attempt.note_end_of_wait();
+                self.restart(sequence, cx);
+            }
             _ if attempt.has_unsent_branches() => {
                 attempt.send_prepares((id, floor), false, &mut self.load, cx);
                 self.parcel(sequence, cx);
@@ -165,8 +169,10 @@ impl DecisionLeader {
             && let Some(Awaited { at, .. }) = attempt.awaited_from(shard)
             && attempt.patience().is_some_and(|it| lasted >= it)
         {
+            if !attempt.note_standstill(at) {
+                return self.yield_seats(sequence, cx);
+            }
             probe!("an attempt gives up its keys, since the queue that it is in stands still");
-            attempt.note_standstill(at);
             self.restart(sequence, cx);
         }
     }
