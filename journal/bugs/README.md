@@ -510,3 +510,9 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [one-id-stops-the-typescript-feed](one-id-stops-the-typescript-feed.md): One hand-made id stopped every TypeScript reader of the feed
 - [put-back-disks-give-way-to-a-halt](put-back-disks-give-way-to-a-halt.md): Newer disks that were put back gave way to a halted history
 - [mirror-refuses-a-schema-of-its-own](mirror-refuses-a-schema-of-its-own.md): The mirror refused a schema of its own
+- [doomed-claim-holds-its-seats](doomed-claim-holds-its-seats.md): A claim that waited for another shard kept its seats
+- [hung-store-refuses-others-large-commits](hung-store-refuses-others-large-commits.md): A hung store had other stores' large commits refused
+- [lone-claim-is-busy-for-good](lone-claim-is-busy-for-good.md): A claim with no rival was busy on every try
+- [busy-document-stalls-a-split](busy-document-stalls-a-split.md): A busy document stalled a split
+- [locks-hides-claims-and-timers](locks-hides-claims-and-timers.md): `locks` left out claims, and misnamed timers
+- [urgent-flush-waits-for-a-resting-one](urgent-flush-waits-for-a-resting-one.md): An urgent flush waited for one that was resting

@@ -60,6 +60,11 @@ pub struct Branch {
 }
 
 impl Branch {
+    /// Given that it waits for no key.
+    pub fn waits_for_seats(&self) -> bool {
+        !self.is_scheduled && self.is_reported && self.body.claim().is_some()
+    }
+
     pub fn only_deletes(&self) -> bool {
         let is_delete = |action: &Action| match action {
             Action::Kv(op) => op.change == kv::Change::Delete,

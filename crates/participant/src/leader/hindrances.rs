@@ -52,7 +52,7 @@ impl Leader {
                     Wait::Key(names_of(key), holders[&key[..]].map(|it| it.1), in_line)
                 }
                 None if branch.is_scheduled => Wait::Thread,
-                None if branch.is_reported && branch.body.claim().is_some() => {
+                None if branch.waits_for_seats() => {
                     let partition = branches::first_partition(&branch.body).into();
                     Wait::Seats(Names { partition, key: None })
                 }
@@ -117,7 +117,9 @@ pub fn report_failure(branch: &Branch, verdict: &Verdict, done: &Evaluation, cx:
 fn names_of(key: &[u8]) -> Option<Names> {
     let (partition, name) = key::split(key);
     let text = |bytes| str::from_utf8(bytes).ok().map(Into::into);
-    Some(Names { partition: text(partition)?, key: text(name) })
+    // The gate of the right of way is in no partition.
+    let partition = text(partition).filter(|_| !partition.is_empty())?;
+    Some(Names { partition, key: text(name) })
 }
 
 fn tell(branch: &Branch, hindrance: Hindrance, cx: &mut Context) {

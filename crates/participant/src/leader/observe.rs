@@ -8,7 +8,8 @@ use ledgerline_model::{Action, Text, timer::Change};
 use ledgerline_protocol::timing::IN_DOUBT_AFTER;
 use ledgerline_protocol::{BranchBody, Moment, Step};
 
-use super::{Leader, Phase};
+use super::branches::{self, Branch, Weight};
+use super::{Leader, Phase, replay_limit, right_of_way};
 use crate::branch::effect::Kind;
 use crate::mvcc::key;
 
@@ -32,30 +33,52 @@ impl Leader {
 
     /// Holders and waiters, oldest first.
     pub fn describe(&self, limit: usize, now: Moment) -> Vec<LockHolder> {
-        let name = |key: &[u8]| {
-            let (partition, name) = key::split(key);
-            (String::from_utf8_lossy(partition).into(), String::from_utf8_lossy(name).into())
-        };
         let age_ms = |since| (now - since).as_millis() as u64;
         let holders = self.holders.iter().k_smallest_by_key(limit, |it| it.since).map(|holder| {
             let held = holder.intent.effects().filter(|e| !matches!(e.kind, Kind::Append(..)));
-            let held = held.filter(|effect| !key::is_hidden(effect.key));
-            let mut keys: Vec<_> = held.take(KEYS_SHOWN).map(|effect| name(effect.key)).collect();
+            let mut keys = Vec::from_iter(held.filter_map(|it| name(it.key)).take(KEYS_SHOWN));
             keys.dedup();
             let in_doubt = now - holder.since >= IN_DOUBT_AFTER;
             let state = if in_doubt { LockState::InDoubt } else { LockState::Voted };
             LockHolder { transaction: holder.intent.txn, state, age_ms: age_ms(holder.since), keys }
         });
+        let marks = self.keys.picking.marks.iter().take(limit).map(|(since, mark)| {
+            let seats = mark.run.keys().map(|seat| (mark.partition.to_string(), seat.into()));
+            let (state, keys) = (LockState::Voted, seats.take(KEYS_SHOWN).collect());
+            LockHolder { transaction: mark.txn, state, age_ms: age_ms(since), keys }
+        });
         let waiters = self.branches.iter().filter_map(|branch| {
-            let keys = vec![name(&branch.obstacle.as_ref()?.key)];
+            let keys = awaited_by(branch)?;
             let (state, age_ms) = (LockState::Waiting, age_ms(branch.since));
             Some(LockHolder { transaction: branch.txn, state, age_ms, keys })
         });
-        let mut all: Vec<_> = holders.chain(waiters.take(limit)).collect();
+        let mut all: Vec<_> = holders.chain(marks).chain(waiters.take(limit)).collect();
         all.sort_by_key(|lock| Reverse(lock.age_ms));
         all.truncate(limit);
         all
     }
+}
+
+/// `None` unless it waits for others. A claim waits for any seats of its partition. As for holders, the rows that go
+/// with a timer are left out, since they do not have its name.
+fn awaited_by(branch: &Branch) -> Option<Vec<(String, String)>> {
+    let Some(obstacle) = &branch.obstacle else {
+        let partition = branches::first_partition(&branch.body).into();
+        return branch.waits_for_seats().then(|| vec![(partition, String::new())]);
+    };
+    let description = if replay_limit::is_room(obstacle) {
+        let heavy = if branch.weight == Weight::Heavy { "heavy " } else { "" };
+        format!("(room for {heavy}commits of group {})", branch.attempt.group)
+    } else if right_of_way::is_gate(obstacle) {
+        "(an older transaction on many keys)".into()
+    } else {
+        return Some(Vec::from_iter(name(&obstacle.key)));
+    };
+    Some(vec![(String::new(), description)])
+}
+
+fn name(key: &[u8]) -> Option<(String, String)> {
+    key::names(key).map(|(partition, name)| (partition.into(), name.into()))
 }
 
 const WINDOW: Duration = Duration::from_secs(1);

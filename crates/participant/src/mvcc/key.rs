@@ -165,6 +165,12 @@ pub fn timer_at(key: &[u8]) -> Option<(&str, &str)> {
     Some((str::from_utf8(partition).ok()?, str::from_utf8(name.strip_prefix(TIMERS)?).ok()?))
 }
 
+/// The partition and the key or timer, if a caller could name them.
+pub fn names(key: &[u8]) -> Option<(&str, &str)> {
+    let (partition, name) = split(key);
+    timer_at(key).or_else(|| Some((str::from_utf8(partition).ok()?, str::from_utf8(name).ok()?)))
+}
+
 /// What the rows of a shard's schedule of timers begin with. They must lie together in order of deadline,
 /// so they share a family, and each ends with the hash of its timer's partition.
 pub const SCHEDULE: [u8; 11] = [0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0xff];

@@ -190,6 +190,10 @@ impl Block {
         self.classes.iter().map(|it| it.from.len() + it.map.bytes()).sum()
     }
 
+    pub fn largest_bytes(&self) -> usize {
+        self.classes.iter().map(|it| it.from.len() + it.map.bytes()).max().unwrap_or(0)
+    }
+
     fn class_of(&mut self, from: &str) -> Option<&mut Class> {
         self.classes.iter_mut().rfind(|it| *it.from == *from)
     }

@@ -61,6 +61,11 @@ impl Marks {
         self.marks.get(attempt).map(|mark| &**mark)
     }
 
+    /// Each with its time, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = (Moment, &Mark)> {
+        self.ages.iter().filter_map(|&(since, attempt)| Some((since, self.get(attempt)?)))
+    }
+
     pub fn attempt_of(&self, txn: TxnId) -> Option<AttemptId> {
         self.by_txn.get(&txn).copied()
     }

@@ -35,13 +35,13 @@ use crate::{Key, Setup, Stop};
 
 /// The estimated cost of a pick, apart from its seats.
 const PICK_WORK: Work = 500;
-/// The maps may hold this many times `Tuning::backlog_bytes`: by default 64 MiB.
+/// The maps, but for the largest, may hold this many times `Tuning::backlog_bytes`: by default 64 MiB.
 const BACKLOGS: usize = 2;
 /// Room for a few small maps, where a test has shrunk that.
 const LEAST_BYTES: usize = 16 << 10;
-/// A map that is alone may hold this many times the rows that a build may examine. It needs more only if the
-/// partition has outgrown that limit.
-const LONE_MAP_FACTOR: usize = 8;
+/// One map may hold this many times the rows that a build may examine, as it does if every seat has a short stem of
+/// its own. It needs more only if the partition has outgrown that limit.
+const LARGEST_MAP_FACTOR: usize = 12;
 
 #[derive(Default)]
 pub struct Picking {
@@ -50,6 +50,8 @@ pub struct Picking {
     by_use: BTreeMap<u64, Text>,
     uses: u64,
     bytes: usize,
+    /// The partition with the largest map among those that have changed since it did, and that map's size.
+    largest: (Text, usize),
     /// Those that have changed while picks wait in them.
     stirred: VecDeque<Text>,
     pub marks: Marks,
@@ -245,14 +247,12 @@ impl Picking {
 
     /// Drops the maps that have gone unused for longest, until the rest fit.
     fn trim(&mut self, setup: &Setup) {
-        while self.bytes > LEAST_BYTES.max(BACKLOGS * setup.tuning.backlog_bytes)
+        let most_for_one =
+            setup.topology.limits().examined_bytes.saturating_mul(LARGEST_MAP_FACTOR);
+        let most_for_others = LEAST_BYTES.max(BACKLOGS * setup.tuning.backlog_bytes);
+        while self.bytes > most_for_others + self.largest.1.min(most_for_one)
             && let Some(oldest) = self.by_use.values().next().cloned()
         {
-            let is_alone = self.by_use.len() == 1 && self.blocks[&oldest].block.maps() == 1;
-            let lone_bytes = setup.topology.limits().examined_bytes.saturating_mul(LONE_MAP_FACTOR);
-            if is_alone && self.bytes <= lone_bytes {
-                return;
-            }
             self.with_block(&oldest, Block::drop_oldest_map);
         }
     }
@@ -263,6 +263,11 @@ impl Picking {
         self.bytes -= block.bytes();
         let result = act(block);
         self.bytes += block.bytes();
+        if self.largest.0 == partition {
+            self.largest.1 = block.largest_bytes();
+        } else if block.bytes() > self.largest.1 && block.largest_bytes() > self.largest.1 {
+            self.largest = (partition.into(), block.largest_bytes());
+        }
         self.dropped.maps.append(&mut block.dropped.maps);
         self.dropped.picks.append(&mut block.dropped.picks);
         let has_waiters = block.has_waiters();

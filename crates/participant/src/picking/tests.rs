@@ -70,6 +70,20 @@ fn a_change_retries_only_the_first_of_a_count_and_no_newcomer_passes_it() {
     assert_eq!(block.pop_ready(), None);
 }
 
+#[test]
+fn the_map_of_any_partition_within_the_limit_has_room() {
+    for stem_bytes in [3, 7, 23, 24, ledgerline_model::limits::SEAT_BYTES - 1] {
+        let (mut map, mut row_bytes) = (SeatMap::default(), 0);
+        for number in 0..10_000 {
+            let letter = |at: u32| char::from(b'a' + (number / 26_u32.pow(at) % 26) as u8);
+            let key = format!("{:x<stem_bytes$}1", String::from_iter((0..3).map(letter)));
+            map.note(&seat(&key), 1, Event::Found(true));
+            row_bytes += ledgerline_model::limits::row_bytes(key.len(), 0);
+        }
+        assert!(map.bytes() <= LARGEST_MAP_FACTOR * row_bytes, "{} for {row_bytes}", map.bytes());
+    }
+}
+
 /// Rows that interleave in the order of keys, that end where the digits do, and that are longer than any claim.
 fn keys() -> Vec<String> {
     let narrow = (6..10).flat_map(|it| [format!("A{it}"), format!("B{it}")]);

@@ -8,11 +8,11 @@ use ledgerline_model::status::Work;
 use ledgerline_model::{
     Condition, Json, Limits, NodeId, Op, Outcome, Reason, Rejection, Transaction, doc, kv, limits,
 };
-use ledgerline_protocol::{Request, RequestId, Response};
+use ledgerline_protocol::{Admin, Request, RequestId, Response};
 use ledgerline_sim::clients::ops;
-use ledgerline_sim::{Setup, Shape, ms, probes};
+use ledgerline_sim::{Setup, Shape, ms, probes, us};
 
-use crate::{C0, C1, C2, LOST_TRACK, PAYMENTS, SEATS, Script};
+use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 /// The seats with a space between them, or else the reason.
 type Told = Result<String, Reason>;
@@ -429,6 +429,96 @@ fn an_abort_gives_its_seats_back_though_their_shard_has_only_picked() -> Result<
     ensure!(staged < 7, "{LOST_TRACK}");
     let call = script.ask_in(C0, vec![claim(2)], 100);
     script.expect_told(call, got("1 2"))?;
+    script.finish()
+}
+
+fn order(key: &str) -> Op {
+    ops::doc("ann", key, doc::Change::Put(Json("{}".into())), None)
+}
+
+#[test]
+fn a_claim_that_waits_for_a_silent_shard_keeps_no_seats_and_picks_again_once_that_is_back()
+-> Result<()> {
+    let mut script = Script::new().with_seats("1 2 3 4")?;
+    script.commit(C2, vec![order("0")])?;
+    script.hold(|(_, to), it| ORDERS.contains(&to) && it.is_prepare());
+    script.ask_in(C2, vec![order("1")], 300);
+    let doomed = script.ask_in(C2, vec![claim(2), order("2")], 20);
+    let sound = script.ask_in(C2, vec![claim(2)], 50);
+    script.expect_told(sound, got("1 2"))?;
+    script.release();
+    script.run_for(ms(200));
+    script.expect_told(doomed, got("3 4"))?;
+    probes::demand("a claim yields its seats while another branch waits")?;
+    script.finish()
+}
+
+#[test]
+fn nor_does_one_whose_other_branch_is_in_a_queue_that_stands_still() -> Result<()> {
+    for (held_ms, told) in [(500, got("3 4")), (2_500, Err(Reason::Busy))] {
+        let mut script = Script::with_two_decision_groups().with_seats("1 2 3 4")?;
+        script.hold(|(_, to), it| ORDERS.contains(&to) && it.contains("Commit {"));
+        let holder = script.led_by(C0, vec![order("1")]);
+        script.decide(C0, holder)?;
+        let queued = script.ask_in(C2, vec![claim(2), order("1")], 300);
+        let sound = script.ask_in(C2, vec![claim(2)], 50);
+        script.expect_told(sound, got("1 2"))?;
+        script.run_for(ms(held_ms));
+        script.release();
+        script.run_for(ms(200));
+        script.expect_told(queued, told)?;
+        script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_locks_show_marked_seats_claims_that_wait_and_timers_by_their_names() -> Result<()> {
+    let mut script = Script::with_two_decision_groups().with_seats("1 2")?;
+    script.commit(C0, vec![crate::stale_pages::cart("carts", "ann")])?;
+    let basis = script.basis(ops::get_timer("carts", "ann"))?;
+    script.hold(|_, it| it.is_pick() || it.carries_a_finish());
+    for op in [claim(2), claim(1), ops::cancel_timer("carts", "ann")] {
+        script.ask_in(C2, vec![op], 20);
+    }
+    let payment = script.interactive(basis, ops::put("carts", "paid", ""));
+    script.send(C0, payment, ms(5_000));
+    script.run_for(ms(20));
+    let Some(Response::Locks(locks)) = script.cluster.admin(SEATS[0], Admin::Locks { limit: 9 })
+    else {
+        bail!(LOST_TRACK)
+    };
+    let seen = Vec::from_iter(locks.iter().map(|it| format!("{:?} {:?}", it.state, it.keys)));
+    let wanted = [
+        r#"Voted [("block", "1"), ("block", "2")]"#,
+        r#"Waiting [("block", "")]"#,
+        r#"Voted [("carts", "ann")]"#,
+        r#"Waiting [("carts", "ann")]"#,
+    ];
+    ensure!(seen == wanted, "{seen:?}");
+    script.release();
+    script.finish()
+}
+
+/// That map is more than all the others may hold.
+#[test]
+fn a_large_map_is_built_to_its_end_beside_claims_in_another_partition() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.backlog_bytes = 256 << 10;
+    let examined_bytes = 6_100 * limits::row_bytes("1000-1".len(), "free".len());
+    let limits = Limits { examined_bytes, page_bytes: 100, ..Limits::DEFAULT };
+    let mut script = Script::with(setup.with_limits(limits)).with_seats("z1 z2")?;
+    for thousand in 1..7 {
+        script.commit(C0, (0..1_000).map(|it| free(&format!("{thousand}{it:03}-1"))).collect())?;
+    }
+    let call = script.ask_in(C2, vec![claim(2)], 0);
+    while script.response(call).is_none() {
+        let other =
+            script.transaction(vec![ops::claim(Claim { partition: "box".into(), ..claim_of(1) })]);
+        script.send(C2, other, ms(5_000));
+        script.run_for(us(200));
+    }
+    script.expect_told(call, got("z1 z2"))?;
     script.finish()
 }
 
