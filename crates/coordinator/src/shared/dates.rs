@@ -222,6 +222,11 @@ impl Dates {
             return false;
         }
         let mut reading = Reading { offset, at_most: self.at_most(offset, lateness_ms), at };
+        // That clock may have been put right before this one went wrong again, so neither may move the date on.
+        let asked = echo.filter(|_| coordinator != self.me).map(|it| it.0);
+        if self.freshness.has_jumped_again_since(asked, at) {
+            reading.offset = self.believed.map_or(offset, |it| it.min(offset));
+        }
         let since = self.leaps.remove(&coordinator).map_or(self.now, |(_, since)| since);
         if let Some(&before) = self.heard.get(&coordinator)
             && offset > before.at_most.max(self.own) + JUMP_MS

@@ -54,6 +54,13 @@ impl Freshness {
         self.last_jump
     }
 
+    /// Whether a reading that answers a question of that time may be from before a recent jump that was no waking.
+    /// With `None`, just whether there has been such a jump.
+    pub fn has_jumped_again_since(&self, asked: Option<Moment>, now: Moment) -> bool {
+        self.jumped_ms > 0
+            && self.last_jump.is_some_and(|at| asked < Some(at) && now - at <= FORGET_AFTER)
+    }
+
     /// The most that a reading with this echo is behind its clock. `None` if it is too old to count.
     pub fn lateness_ms(&self, (asked, held): Echo, now: Moment) -> Option<i64> {
         let took = (now - asked).saturating_sub(held);
