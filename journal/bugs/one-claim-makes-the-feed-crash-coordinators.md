@@ -27,5 +27,9 @@ The check of stored documents in debug builds allows the name too.
 `tests/test_reserved_name.py` opens a cluster and an archive in which 0.4 committed such claims. `tests/test_awkward_text.py` sends seeded awkward text in every field of every operation, alone,
 in batches and over gRPC, and takes it through reads, both feeds, exports, restores and a replay of `undone.jsonl`. `LEDGERLINE_TEXT_SEED` gives it other text.
 
+**Fuzzing.** libFuzzer ran once, outside CI, for 250 s on three cores: 28.6 million inputs of up to 3,000 bytes, and no failure. It had the parser of documents with its patches and filters, commits and reads in JSON and protobuf,
+a stream's calls, answers to reads, and the parsers of ids, dates, cursors, permissions, tokens and text files. Each commit that could be planned was written as the feed does, and had to parse back to the same operations.
+It did not have the files on disk, the archive, or messages between nodes.
+
 **Cost.** `Verbatim` relies on how `serde_json` marks a raw value, which is not a promised interface, so its own tests guard an upgrade of that library.
 An order that already has the name cannot be sent back unchanged: a put of it, its line of `undone.jsonl` and a resend of its claim get 400, which names the field. A lookup still gives the claim's outcome.
