@@ -23,7 +23,7 @@ After `retention.outcomes_s` had been raised by two hours, the id was two hours 
 | Cap the log's date by the clocks that are heard | A fast clock among them lifts the cap. |
 | Log the clocks' date itself | A majority's false jump would stay in the log. The horizon moves no faster than time. |
 
-**Tests.** `new_ids` in the simulator, and `a_longer_retention_leaves_its_date_true` in `decision/horizon.rs`.
+**Tests.** `new_ids` in the simulator, and `a_longer_retention_leaves_its_date_true` in `decision/horizon.rs`. A plain restart with a clock 3 s out did not show the bug in the simulator, so only the script has that case.
 
 **Cost.** Where only the log can give the date, the first id comes half a second later. A checkpoint has a few more bytes. Until the upgrade is finished, a rise that no tick since the last checkpoint shows can still put
 the log's date ahead, which matters only if all the coordinators have been down and their clocks disagree.

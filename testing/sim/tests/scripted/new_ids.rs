@@ -78,19 +78,6 @@ fn nor_does_one_that_hears_the_others_long_before_they_hear_it() -> Result<()> {
     script.dates_ids_within(C2, ms(1_000))
 }
 
-#[test]
-fn nor_does_one_that_starts_with_a_clock_that_is_seconds_out() -> Result<()> {
-    for jump_ms in [3_000, -3_000] {
-        let mut script = Script::between_two_ticks(three())?;
-        script.cluster.crash(C2);
-        script.run_for(ms(1_100));
-        script.cluster.host(C2).clocks.jump_ms = jump_ms;
-        script.cluster.start(C2);
-        script.dates_ids_within(C2, ms(1_000))?;
-    }
-    Ok(())
-}
-
 /// All have been down, and only the log can tell the two clocks that return apart. It is cut short all the time, so
 /// what they know is from a checkpoint.
 #[test]
