@@ -10,11 +10,11 @@
 
 **What remains,** and is in the reference:
 
-- A page still ends after a million rows in all. Without any bound, an export under an old pin could time out on the same page for ever.
+- A page still ends after 200,000 rows that its snapshot does not see. Without any bound, an export under an old pin could time out on the same page for ever. The first bound was a million, and an independent test saw pages of 2.1 s, against 0.44 s before.
 - A page of timers [does not wait](timer-scan-waits-for-other-keys.md) for other keys. If it ends after 200,000 rows, one that is created or deleted just then can move its end by that row.
 
 **Not chosen.** A fixed range of hashes for each page. That is exact, but a small store would give mostly empty pages, and no one size suits both it and a large one.
 
-**Cost.** A page may pass five times as many rows as before. One that is passed over is now decoded, and looked up at the snapshot if it has changed since.
+**Cost.** A page may pass twice as many rows as before. One that is passed over is now decoded, and looked up at the snapshot if it has changed since.
 
 **Tests.** `stale_pages::a_page_ends_where_it_did_whatever_is_written_after_its_snapshot`, and [the script](../../testing/defects/timer-scan-changes-at-one-snapshot.py).

@@ -6,10 +6,12 @@
 
 **Cause.** Each item repeats its partition's name, which did not count towards the 4 MiB that a shard returns. The answer outgrew what a coordinator decodes, and then a frame.
 
-**Fix.** The name counts, so such a read gets 413. No other answer repeats anything that is not counted, but for one cursor a page, and a thousand of those fit in the margin.
+**Fix.** The name counts, so such a read gets 413. A page ends before it would alone be too large. No other answer repeats anything that is not counted, but for one cursor a page, and a thousand of those fit in the margin.
+
+**The first fix** did not end the page. An independent test found that `ledgerline timers` then listed nothing for such a partition.
 
 **Not chosen.** To count the name towards a page's 1 MiB, so that pages end sooner. A transaction's reads are made again at its commit. During an upgrade, a new leader would then have checked a shorter page than the caller had read from an old one.
 
-**Cost.** One page of 10,000 timers gets 413 if their partition's name and a key come to over about 360 bytes. It used to be answered. Ask for fewer.
+**Cost.** For that reason, a transaction that has read a page of 4 MiB of timers is aborted as `too_large`. That takes thousands of them, and a partition's name and a key of over about 360 bytes.
 
-**Tests.** `back_office::each_listed_timer_counts_its_partitions_name_towards_the_size_of_an_answer`, and [the script](../../testing/defects/timer-scan-cuts-off-its-shard.py). The history's model counts the name too.
+**Tests.** `back_office::each_listed_timer_counts_its_partitions_name_towards_the_size_of_an_answer`, the one after it, [the script](../../testing/defects/timer-scan-cuts-off-its-shard.py), and [one for the lone page](../../testing/defects/one-page-of-timers-is-too-large.py). The history's model counts the name too.

@@ -118,6 +118,10 @@ impl Confirmation {
         }
         let tally = if self.is_repeat { &mut { Tally::UNLIMITED } } else { tally };
         self.comparison.answer(view, tally)?;
+        if self.comparison.fills_an_answer() {
+            // A leader of release 0.4 would have given the caller a longer page, whose end would go unchecked.
+            return Err(Stop::TooLarge);
+        }
         let has_changed = self.comparison.has_changed(query, Timestamp::MAX, view);
         // This is judged in the slice that found the row, since its writer may be gone by the next.
         if let Some(key) = self.comparison.take_new_row() {

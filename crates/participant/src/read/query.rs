@@ -111,6 +111,11 @@ impl Comparison {
         self.earlier.returned_bytes
     }
 
+    /// Whether it is a page that has ended for that reason.
+    pub fn fills_an_answer(&self) -> bool {
+        self.earlier.fills_an_answer
+    }
+
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         let readings = std::iter::once(&self.earlier).chain(&self.later);
@@ -142,6 +147,7 @@ struct Reading {
     /// The row before which a page ended.
     ended_at: Option<Key>,
     returned_bytes: usize,
+    fills_an_answer: bool,
 }
 
 impl Reading {
@@ -164,6 +170,7 @@ impl Reading {
             cursor: None,
             ended_at: None,
             returned_bytes: 0,
+            fills_an_answer: false,
         }
     }
 
@@ -200,13 +207,7 @@ impl Reading {
             self.new_row = Some(key.clone());
         }
         match &mut self.answer {
-            Answer::Timers(page) => {
-                let item = timer_item(view.setup.store, key, &found);
-                // Each item repeats that name.
-                work::charge(view::BYTE_WORK * item.partition.len() as Work);
-                self.returned_bytes += item.partition.len();
-                page.items.push(item);
-            }
+            Answer::Timers(page) => page.items.push(timer_item(view.setup.store, key, &found)),
             answer => view.setup.store.collect(answer, key::split(key).1, found),
         }
     }
@@ -366,8 +367,18 @@ impl Reading {
             return Ok(if matches { ControlFlow::Break(()) } else { ControlFlow::Continue(()) });
         }
         if matches {
-            page.limit -= 1;
-            self.returned_bytes += bytes;
+            // Each timer repeats its partition's name, so a page of those can fill an answer.
+            let repeated = key::timer_at(key).map_or(0, |(partition, _)| partition.len());
+            let returned_bytes = self.returned_bytes + bytes + repeated;
+            self.fills_an_answer = repeated > 0
+                && self.returned_bytes > 0
+                && returned_bytes > view.setup.topology.limits().answer_bytes;
+            if self.fills_an_answer {
+                return Ok(ControlFlow::Break(()));
+            }
+            work::charge(view::BYTE_WORK * repeated as Work);
+            self.page().limit -= 1;
+            self.returned_bytes = returned_bytes;
             self.has_replaced_row |= is_replaced;
             self.collect(key, found, view);
         }

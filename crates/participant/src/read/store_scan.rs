@@ -1,6 +1,6 @@
 //! One page of a whole store, or of its timers, a slice at a time. It counts only if it has no [unsettled](StorePage::unsettled) key.
 //!
-//! Where it ends, and its cursor, follow from the rows that its snapshot sees. Only [`MOST_ROWS`] does not.
+//! Where it ends, and its cursor, follow from the rows that its snapshot sees. Only [`MOST_UNSEEN_ROWS`] does not.
 
 use std::{mem, ops::Range};
 
@@ -18,8 +18,8 @@ use crate::{Exported, Found, Key, Stop};
 const ROW_WORK: Work = 150;
 /// A page ends after so many rows that its snapshot sees, wanted or not.
 const MOST_VISIBLE_ROWS: usize = 200_000;
-/// And after so many in all, or an export under an old pin could time out on the same page for ever.
-const MOST_ROWS: usize = 1_000_000;
+/// And after so many that it does not, or an export under an old pin could time out on the same page for ever.
+const MOST_UNSEEN_ROWS: usize = 200_000;
 /// After so many rows in a row that are not wanted, it seeks the next partition.
 const ROWS_PASSED: usize = 64;
 /// Some families in memory are newer than the snapshot, and give no item.
@@ -203,7 +203,8 @@ impl StorePage {
             self.search.take_if(|_| key != self.next);
             self.next = key.clone();
             let role = self.role_of(&key, view);
-            if role != Exported::AsDetail && (self.is_full(view) || self.rows >= MOST_ROWS) {
+            let has_passed_enough = self.rows - self.visible_rows >= MOST_UNSEEN_ROWS;
+            if role != Exported::AsDetail && (self.is_full(view) || has_passed_enough) {
                 return Ok(Walk::Stopped);
             }
             let is_own =

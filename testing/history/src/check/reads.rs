@@ -37,7 +37,7 @@ pub fn check(history: &History, order: &Order, model: &Model, known: Timestamp) 
                 call.sent.at
             );
             match expected.ending {
-                Ending::Complete => {}
+                Ending::Complete | Ending::AtAnswer => {}
                 Ending::AtItems => probe!("limit: a page ends at its items"),
                 Ending::AtBytes if expected.returned == 0 => probe!("limit: a page ends empty"),
                 Ending::AtBytes => probe!("limit: a page ends at its bytes"),

@@ -98,6 +98,8 @@ fn may_be_too_large(model: &Model, transaction: &Transaction, state: Timestamp) 
     let cost = sizes::cost_of_operations(model, transaction, state);
     if basis.is_some_and(|it| sizes::may_examine_too_much(model, &it.reads, it.snapshot)) {
         probe!("limit: a transaction's reads examine too much");
+    } else if basis.is_some_and(|it| sizes::fills_an_answer(model, &it.reads, it.snapshot)) {
+        return true;
     } else if cost.examined > limits.examined_bytes {
         probe!("limit: a transaction's operations examine too much");
     } else if cost.written > limits.effects_bytes {

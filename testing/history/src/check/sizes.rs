@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use ledgerline_model::{Read, Timestamp, Transaction};
 
-use super::model::{Cost, Model, Reading, claim_bytes};
+use super::model::{Cost, Ending, Model, Reading, claim_bytes};
 
 pub fn may_examine_too_much(model: &Model, reads: &[Read], at: Timestamp) -> bool {
     let shares = reads.iter().map(|read| (&read.store, model.read(&read.query, at).examined));
@@ -17,6 +17,10 @@ pub fn may_examine_too_much(model: &Model, reads: &[Read], at: Timestamp) -> boo
 pub fn may_return_too_much(model: &Model, reads: &[Read], at: Timestamp) -> bool {
     let shares = reads.iter().map(|read| (&read.store, model.read(&read.query, at).returned));
     largest_sum(shares) > model.limits.answer_bytes
+}
+
+pub fn fills_an_answer(model: &Model, reads: &[Read], at: Timestamp) -> bool {
+    reads.iter().any(|read| model.read(&read.query, at).ending == Ending::AtAnswer)
 }
 
 /// `readings` has the model's answer to each of the reads.

@@ -4,7 +4,9 @@ use anyhow::{Result, bail, ensure};
 use ledgerline_history::Ask;
 use ledgerline_model::layout::{Change, ClusterVersion, Versions};
 use ledgerline_model::past_balance::PastBalance;
-use ledgerline_model::{Answer, Query, Read, ReadRequest, Rejection, Timestamp, timer};
+use ledgerline_model::{
+    Answer, Limits, Outcome, Query, Read, ReadRequest, Reason, Rejection, Timestamp, timer,
+};
 use ledgerline_protocol::{Request, Response};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
@@ -96,6 +98,31 @@ fn each_listed_timer_counts_its_partitions_name_towards_the_size_of_an_answer() 
             other => bail!("{pages} pages got {:.200}", format!("{other:?}")),
         }
     }
+    script.finish()
+}
+
+#[test]
+fn a_lone_page_of_timers_ends_before_it_is_too_large_and_no_transaction_rests_on_it() -> Result<()>
+{
+    let limits = Limits { page_bytes: 8_000, answer_bytes: 32_000, ..Limits::DEFAULT };
+    let mut script = Script::with(Setup::steady(Shape::default()).with_limits(limits));
+    let partition = "x".repeat(512);
+    script.commit(C2, (0..100).map(|it| cart(&partition, &it.to_string())).collect())?;
+    let scan =
+        timer::Scan { partition: Some(partition.into()), failed: None, after: None, limit: 100 };
+    let (read, mut counts) = (ops::read(Query::Timers(scan.into())), Vec::new());
+    for answer in script.read_through(read.clone())? {
+        let Answer::Timers(page) = answer else { bail!("{answer:?}") };
+        counts.push(page.items.len());
+    }
+    ensure!(matches!(counts[..], [first, rest] if first + rest == 100), "{counts:?}");
+    let basis = script.basis(read)?;
+    let ask = script.interactive(basis, ops::put("gala", "1", ""));
+    let told = script.call(C2, ask, ms(5_000));
+    ensure!(
+        matches!(told, Some(Response::Decided(Outcome::Aborted { reason: Reason::TooLarge, .. }))),
+        "{told:?}"
+    );
     script.finish()
 }
 

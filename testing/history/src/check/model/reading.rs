@@ -28,6 +28,8 @@ pub enum Ending {
     Complete,
     AtItems,
     AtBytes,
+    /// It fills an answer, and cannot be in a transaction.
+    AtAnswer,
 }
 
 /// A visible row. It has no item if the filter rejects it.
@@ -114,10 +116,7 @@ impl Model {
                     let item = is_listed.then_some(timer::Item { partition, key, state, version });
                     Row { cursor, bytes, item }
                 });
-                let reading = self.page(rows, scan.limit, Answer::Timers);
-                let Answer::Timers(page) = &reading.answer else { unreachable!("it is wrapped") };
-                let returned = reading.returned + page.items.len() * partition.len();
-                Reading { returned, ..reading }
+                self.page(rows, scan.limit, partition.len(), Answer::Timers)
             }
             // The shard goes back from the present balance. This adds up from the opening.
             Query::PastBalance(past) => {
@@ -173,8 +172,8 @@ impl Model {
     ) -> Reading {
         let rows = rows.take_while(|row| scan.before.iter().all(|before| row.cursor < *before));
         match scan.reverse {
-            true => self.page(Vec::from_iter(rows).into_iter().rev(), scan.limit, wrap),
-            false => self.page(rows, scan.limit, wrap),
+            true => self.page(Vec::from_iter(rows).into_iter().rev(), scan.limit, 0, wrap),
+            false => self.page(rows, scan.limit, 0, wrap),
         }
     }
 
@@ -202,10 +201,12 @@ impl Model {
         })
     }
 
+    /// Each item has so many `repeated` bytes besides its row.
     fn page<T>(
         &self,
         rows: impl Iterator<Item = Row<T>>,
         limit: u32,
+        repeated: usize,
         wrap: fn(Page<T>) -> Answer,
     ) -> Reading {
         let (mut items, mut last, mut ending) = (Vec::new(), None, Ending::Complete);
@@ -217,7 +218,13 @@ impl Model {
             }
             examined += row.bytes;
             if items.len() < limit as usize {
-                returned += if row.item.is_some() { row.bytes } else { 0 };
+                let more = if row.item.is_some() { row.bytes + repeated } else { 0 };
+                let may_fill = repeated > 0 && more > 0 && !items.is_empty();
+                if may_fill && returned + more > self.limits.answer_bytes {
+                    ending = Ending::AtAnswer;
+                    break;
+                }
+                returned += more;
                 items.extend(row.item);
                 last = Some(row.cursor);
             } else if row.item.is_some() {
