@@ -27,6 +27,8 @@ class State(NamedTuple):
     # The true history has served since the vouch, and the stale one has not made up for that.
     owes: bool = False
     remembered: int = 1
+    # The term of a shard's newest commit.
+    committed: int = 1
 
 
 class Rules(NamedTuple):
@@ -41,6 +43,9 @@ class Rules(NamedTuple):
     # The node may be silent for all of the roll call.
     may_be_silent: bool = False
     may_forget: bool = False
+    # That shard refuses a read of an earlier term.
+    refuses_reads: bool = False
+    is_reminded: bool = True
 
     def contradicts(self, log: tuple[int, ...], term: int) -> bool:
         return term >= log[-1] or self.judges_by_log and term > log[0] and term not in log
@@ -52,7 +57,7 @@ class Rules(NamedTuple):
         if it.elections < self.elections:
             counted = it._replace(elections=it.elections + 1)
             yield "an election", elected(counted, 1)
-            if it.remembered > it.log[-1]:
+            if it.remembered > it.log[-1] and self.is_reminded:
                 beyond = it.remembered + 1 - it.log[-1]
                 yield "a coordinator reminds it of a timestamp", elected(counted, beyond)
         if not it.left_behind and not it.is_stale:
@@ -67,6 +72,8 @@ class Rules(NamedTuple):
         term = it.log[-1]
         told = it._replace(remembered=max(it.remembered, term))
         serving = told._replace(leader="serves", owes=it.owes or bool(it.left_behind))
+        if it.left_behind and self.refuses_reads:
+            serving = serving._replace(committed=term)
         if it.leader == "asks" and (self.may_be_silent or not self.asks):
             yield "it serves unanswered", serving
         if it.leader == "asks" and self.asks:
@@ -85,9 +92,11 @@ class Rules(NamedTuple):
                 yield "every decision group answers", serving._replace(owes=False)
 
     def check(self) -> str:
-        return explore(
-            State(), self.steps, lambda it: it.is_stale and it.owes and it.leader == "serves"
-        )
+        def misses_a_commit(it: State) -> bool:
+            is_refused = it.log[-1] < it.committed
+            return it.is_stale and it.owes and it.leader == "serves" and not is_refused
+
+        return explore(State(), self.steps, misses_a_commit)
 
 
 HOLDS = [
@@ -99,6 +108,9 @@ HOLDS = [
     (Rules(elections=5), False),
     (Rules(may_be_silent=True), False),
     (Rules(may_forget=True), False),
+    (Rules(may_be_silent=True, may_forget=True, refuses_reads=True, is_reminded=False), True),
+    # A limit: the old log gets as far as the commit's term before any node contradicts it.
+    (Rules(may_be_silent=True, refuses_reads=True), False),
 ]
 
 if __name__ == "__main__":

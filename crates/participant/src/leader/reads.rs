@@ -162,6 +162,9 @@ impl Leader {
             if self.time_served(since, cx.now) > LONGEST_QUEUEING);
         let progress = if is_late {
             Progress::Done(Err(ReadFailure::Overloaded))
+        } else if read.inner.is_outdated_by(self.batches.progress.newest) {
+            probe!("a read's timestamp is from an earlier catalog than a commit's");
+            Progress::Done(Err(ReadFailure::SnapshotExpired))
         } else {
             read.pins.lend(|| self.keys.read(&mut read.inner, cx))?
         };

@@ -125,6 +125,12 @@ impl SnapshotRead {
         }
     }
 
+    /// Whether its snapshot is meant to be the present, and is of an earlier term than this commit. As a rule the
+    /// catalog has just had an election. But it may be on old disks, so the gateway must choose another snapshot.
+    pub fn is_outdated_by(&self, commit: Timestamp) -> bool {
+        self.snapshot == self.now && self.now.term() < commit.term()
+    }
+
     /// For a read that has waited long. Most waits are shorter than a page that is read in vain.
     /// Returns whether it has something to try.
     pub fn lose_patience(&mut self) -> bool {

@@ -116,15 +116,21 @@ fn nor_if_only_one_store_is_left_to_say_so() -> Result<()> {
     script.finds_sold(&["1"])
 }
 
-// Known issue: forgotten-witness-outlasts-a-vouch
 #[test]
-#[should_panic(expected = "a read misses the sale")]
-fn nor_if_the_stores_return_only_after_the_roll_call() {
-    let mut script = return_to_the_first_machine(&[CATALOG, DECISION], &[]).unwrap();
+fn nor_if_the_stores_return_only_after_the_roll_call() -> Result<()> {
+    let mut script = return_to_the_first_machine(&[CATALOG, DECISION], &[])?;
     script.cut(&COORDINATORS, &stores());
     script.run_for(ms(3_000));
     script.cluster.heal();
-    no_read_finds_the_seat_free(&mut script).unwrap();
+    no_read_finds_the_seat_free(&mut script)
+}
+
+#[test]
+fn nor_if_their_answers_to_it_never_come() -> Result<()> {
+    let mut script = return_to_the_first_machine(&[CATALOG, DECISION], &[])?;
+    script.hold(|(from, _), message| from > C2 && message.is_recollection());
+    script.run_for(ms(3_000));
+    no_read_finds_the_seat_free(&mut script)
 }
 
 /// The catalog has a leader long before the stores' answers come.
