@@ -1,6 +1,6 @@
 # A replaced machine passed for current after a vouch
 
-**What you would see.** A coordinator's disk is copied to a new machine and vouched for. If the old machine then runs again beside a member that missed this, and no shard that knows of it answers within a second, later commits are lost, and reads miss them until the catalog has asked such a shard.
+**What you would see.** A coordinator's disk is copied to a new machine and vouched for while some shard is down. The old machine then runs again beside a member that missed this. If that shard is by then the only one to answer, later commits are called aborted.
 
 **What to do.** Wipe a machine that you have replaced.
 
@@ -35,7 +35,7 @@ That is [false-term-holds-up-decisions](false-term-holds-up-decisions.md).
 If the log lacks that term, the leader does what it does after a reboot: it waits for every decision group, takes their fences, and moves beyond their timestamps. In this story they are contradicted too, so it waits with them.
 The leader waits until a majority of each shard has answered, or 50 ms after one shard's has, or a second. Later answers still count. It needs cluster version 18.
 
-[The model](../../testing/models/vouched_catalog.py) holds in all its 357 states, and breaks with each of the first three options here.
+[The model](../../testing/models/vouched_catalog.py) holds in all its 357 states with every node answering, and breaks with each of the first three options here.
 
 | option | verdict |
 |---|---|
@@ -61,18 +61,33 @@ Commits wait for nothing more. A store that lies can hold up each new leader [fo
 
 **Tests.** The scripts in `old_catalog`, and the planted bugs `catalog-asks-no-node`, `catalog-awaits-no-node`, `catalog-judges-by-its-term` and `catalog-believes-a-store-again`.
 
+## While every store was away
+
+**How it showed.** M and W waited a second for the roll call and another for a tally, and then called the sale aborted. Their catalog opened too, so a shard that returned answered reads from before its sales for up to 250 ms.
+
+**Cause.** Outcomes were taken to be owed even while no store can be reached. They are owed only once the stores that they affect can be.
+
+**Fix.** [No outcome is told while every store is away](../tallies.md#no-outcome-while-every-store-is-away), and after a vouch each leader's first tally goes to every shard. So whichever shard M and W reach has counted an outcome that they lack, and halts them.
+That holds if two vouches draw the same term too, since a tally names its leader. A new leader's word that an id is undecided waits as an outcome does.
+
+A shard refuses a read of the present whose timestamp is of an earlier term than its newest commit. The gateway takes another, as it does when a snapshot expires, so no message has changed.
+To keep the catalog closed until a shard answers was not built: tokens, `status` and the replacing of nodes would then need a store.
+
+**Cost.** A read that is under way across an election of the catalog may be done twice. The rest is [with the tallies](../tallies.md#no-outcome-while-every-store-is-away).
+
+**Tests.** `contradicted::nor_if_every_store_stays_away` and `old_catalog::nor_if_the_stores_return_only_after_the_roll_call` were expected failures. The test after each is new. `old-machine-answers-without-the-stores.py` has the story on real processes, and fails with 0.4.
+
 ## What remains
 
-- No shard's leader that has heard of the term answers within the roll call's second, because all are down or cut off.
-- Two vouches that know nothing of each other reach the same term, about once in 2,000.
-- For the catalog: every node that recalls the term is silent for all of the short roll call, or the old majority holds 65 elections or more and so has that term too.
-  A shard that returns later answers reads from before its sales for up to 250 ms, until it is asked. That is expected to fail: `old_catalog::nor_if_the_stores_return_only_after_the_roll_call`.
+- A shard logs nothing from the vouch until the new history has ended, and every shard that did is silent for the roll call's second. `vouch` records a possible loss when it goes on without a shard that has no majority.
+  That is expected to fail: `contradicted::nor_if_the_only_one_to_return_has_been_away_since_before_the_vouch`.
+- The old majority tells outcomes [while no store can log](unnoticed-old-majority.md#what-remains), before any has heard from the new one.
+- For the catalog: the old majority gets as far as the true one's term, by 65 elections or by a timestamp that was still on its way, while every node that recalls the term is silent.
 
-**No rule within the group can close it.** Take a second history, in which M and W are merely killed and started again, and A dies. Their disks, witnesses and messages are the same in both, and in the second they are promised to go on.
-So only a node outside the group can tell the two apart. If the leader waited for such nodes without end, one dead shard would stop every outcome after a plain restart.
-That assumes that the first machine keeps its disk and its witness, that neither it nor W hears from the second before A dies, and that a plain restart may take any time. So it rests on no clock, and on nothing that the hypervisor could say.
-The shards now log the term, in [a tally](../tallies.md). That covers their restarts, though not their absence.
+**No rule closes the first without a wait.** Take a second history, in which M and W are merely killed and started again, A dies, and only that shard is up. It and the group hold the same bytes in both, and in the second the outcomes of its transactions are owed.
+So the vouch would have to wait for every shard, and one dead store would stop all sales just when an operator is trying to resume them. [The model](../../testing/models/witnessing_stores.py) holds with that wait, and breaks if one shard is spared.
+It was not built. It needs a record in the log that every shard has heard of the leap, and `vouch` would have to stop excusing silent shards.
 
-**Tests.** `contradicted::a_machine_that_was_replaced_under_a_vouch_denies_no_sale`, `nor_if_every_store_has_restarted_too`, which was an expected failure, and `nor_if_every_store_stays_away`, which is one. In the script the old disk still starts as sound, and its group now answers nobody.
+**Tests.** `contradicted::a_machine_that_was_replaced_under_a_vouch_denies_no_sale`, and `nor_if_every_store_has_restarted_too`, which was an expected failure. In the script the old disk still starts as sound, and its group now answers nobody.
 
-**An independent review**, by argument alone, found that the argument stands while every store is away. It did not cover the catalog while stores answer, which led to the roll call above.
+**An independent review**, by argument alone, found that an earlier form of that argument stands if outcomes are owed while every store is away. It did not cover the catalog while stores answer, which led to the roll call above.

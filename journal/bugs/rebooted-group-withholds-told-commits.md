@@ -24,6 +24,7 @@
 
 **What still waits.** A commit whose tally only the dead shard has looks like one that has none. Another shard gets a tally every 100 ms, so those are the last before the reboot, as in the second row. To log each acknowledged tally with the next entry would cover most, and was not tried. Any commit in a feed waits until `upgrade finish`.
 
-**A limit, from reading.** A shard's leader names a tally that is still on its way to its log. If that log has stalled since before the reboot, a commit can be told before its tally is logged.
+**A second bug,** found by reading. A shard's leader named a tally that was still on its way to its log. If that log had stalled since before the reboot, the commit was told, and old disks could later have cancelled it unseen.
+It now names only what it has logged, which costs nothing. `tallies::nor_one_whose_tally_is_only_in_the_memory_of_a_shards_leader` fails with `unlogged-tally-is-named` planted.
 
 **Tests.** `tallies::a_rebooted_group_tells_an_earlier_sale_of_the_store_that_it_waits_for`, which fails with `named-tally-is-not-shared` planted, and the test after it.

@@ -1,6 +1,6 @@
 # A majority of old disks that nothing contradicts
 
-**What you would see.** If a majority of a group is put back on copies of its disks, later outcomes can be silently gone. That takes the stores going back too, or being down or short of room when those outcomes were given. [Rarer cases](#what-remains) are a commit that had only been read, a group that is resumed from snapshots after the stores have restarted, a split that the shard's new leader has not heard of, and a false count that was vouched for under c05bddb9. In a group of even size, half is enough while the one machine that knows better is off, or starts over half a second after the rest.
+**What you would see.** If a majority of a group is put back on copies of its disks, later outcomes can be silently gone. That takes the stores going back too, or all being short of room or without leaders when those outcomes were given. [Rarer cases](#what-remains) are a commit that had only been read, a group that is resumed from snapshots after the stores have restarted, a split that the shard's new leader has not heard of, and a false count that was vouched for under c05bddb9. In a group of even size, half is enough while the one machine that knows better is off, or starts over half a second after the rest.
 
 **What to do.** Repair a replica with an empty disk, never a copy. To go back in time, use [`restore`](../../docs/backup.md#restoring).
 
@@ -22,10 +22,10 @@ Three cases have their own pages: [a split or merge](tally-goes-with-its-shard.m
 **Every node that knows goes back too.** Assume that they do, that nothing outside the cluster is asked, and that the cluster must resume by itself after a power cut.
 Then each node holds what it would after a power cut at the time of the backup, and must act alike.
 
-**No shard could log the count,** because all were down, cut off or short of disk for over a second. Assume that an outcome is due within five seconds while no store can log, and again that the cluster must resume after a power cut.
-Then only the group has heard of that outcome, and this is the first case. To wait without limit was built first. It failed `reach::a_decision_leader_that_is_cut_off_from_shards_which_doubt_their_disks_hands_over`,
-and a cluster of one shard would no longer have said `unavailable` while that was down.
-Expected to fail: `tallies::nor_one_that_was_aborted_while_every_store_was_down`.
+**No shard could log the count, though some were up,** because all were short of disk, stalled or without a leader for over a second. Outcomes are owed then, and the cluster must resume after a power cut.
+So only the group has heard of that outcome, and this is the first case. To wait without limit [was built twice](../tallies.md#no-outcome-while-every-store-is-away), and stopped all outcomes while every shard awaited an operator.
+Expected to fail: `tallies::nor_while_every_store_answered_and_logged_nothing`.
+While all are down or cut off, no outcome is owed, and none is told any more. `tallies::nor_one_that_was_aborted_while_every_store_was_down` was an expected failure.
 
 **The count is made up again** by the very leader that gave the first outcomes, once it is resumed from a snapshot of its memory with a majority of its group. Receipts expose it unless the stores have restarted. It must reach the count before it first asks that shard, or ask only shards that are behind.
 Expected to fail: `tallies::a_group_that_is_resumed_from_snapshots_denies_no_sale`. Left to try: ask each shard's new leader for its tally before giving it one.

@@ -60,7 +60,7 @@ The cost, in the simulator, from a leader's crash to its successor's first outco
 | 5 | 296 ms | 1,317 ms | |
 | 3 | | 1,300 ms | 2,271 ms |
 
-With all stores dead, the answer also waits its own second for a tally. A planned handover waits as an election does.
+With all stores dead, the answer then waited its own second for a tally, and [now waits for a store](../tallies.md#no-outcome-while-every-store-is-away). A planned handover waits as an election does.
 
 Two ways to wait less were considered, and not built. To skip the shards that the predecessor had no answer from needs its word, and it is the member that is away.
 To stop once one more member than a majority has joined proves nothing, since a follower gives up an entry that it does not know to be replicated.
@@ -98,6 +98,7 @@ If A returns, B and C [stop](unnoticed-old-majority.md), so that its disk is not
 A notary that counted only once it had learnt the chains again could not do so in a bare majority, and the table below has what came of takeovers there.
 
 An empty or old disk counts as such a restart. A follower and a resumed leader can thus both forget an outcome in a group of six, if no shard has its tally. When both rejoin, they take the longer log for their floor, whichever life wrote it.
+An outcome [no longer goes without a tally](../tallies.md#no-outcome-while-every-store-is-away) merely because the stores are out of reach. But a tally only halts the group, and does not bring the outcome back. The test keeps the tallies from the shards, so it fails as before.
 Expected to fail: `resumed_even::a_group_forgets_no_outcome_if_the_resumed_leader_rejoins_beside_an_empty_disk`.
 
 **By reading, with no test:**

@@ -70,6 +70,9 @@ impl DecisionReplica {
             Action::NoteHeld(shard, tally, about) => {
                 leader.for_each(|it| it.telling.note_held(shard, tally, about, state));
             }
+            Action::NoteAnswer(nonce, member) => {
+                leader.for_each(|it| it.telling.note_answer(nonce, member));
+            }
             Action::CountPast(count) => leader.for_each(|it| it.count_past(count)),
             Action::LogNamedTally => leader.for_each(|it| it.log_named_tally()),
         }

@@ -1,9 +1,10 @@
 //! Some node outside a decision group knows that its disks are old, though no shard is ahead of its feeds.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use ledgerline_history::Ask;
 use ledgerline_model::loss::Cause;
 use ledgerline_model::{GroupId, NodeId, TxnId};
-use ledgerline_protocol::Admin;
+use ledgerline_protocol::{Admin, Response};
 use ledgerline_sim::{clients::ops, ms};
 
 use crate::reshaping::restored_to_before_payments;
@@ -38,9 +39,15 @@ fn a_later_layout_is_given_up_only_as_a_loss() -> Result<()> {
 /// `C1` runs on a copy of its disk while `C0` is away, and sells a seat with `C2`. Then `C0` meets its first machine.
 /// These stores restart meanwhile, before any has logged the sale.
 fn return_to_the_first_machine(restarted: &[NodeId]) -> Result<(Script, TxnId)> {
+    return_with_stores_away(&[], restarted)
+}
+
+/// The same, though the first of these stores are down from before the vouch.
+fn return_with_stores_away(away: &[NodeId], restarted: &[NodeId]) -> Result<(Script, TxnId)> {
     let mut script = Script::new();
     script.sell_seat("0")?;
     script.run_for(ms(1_000));
+    away.iter().for_each(|&node| script.cluster.crash(node));
     [C0, C1].into_iter().for_each(|node| script.cluster.crash(node));
     let files = script.cluster.host(C1).drive.state().directory(DECISION).copy();
     let witness = script.cluster.host(C1).drive.state().witnesses[&DECISION].clone();
@@ -49,6 +56,11 @@ fn return_to_the_first_machine(restarted: &[NodeId]) -> Result<(Script, TxnId)> 
     script.run_for(ms(1_000));
     script.vouch_for_rebooted(&[C1]);
     script.run_for(ms(3_000));
+    if !away.is_empty() {
+        // As the command does for a leader that waits for a shard.
+        script.vouch_for_rebooted(&[C1, C2]);
+        script.run_for(ms(1_000));
+    }
 
     script.cut(&SEATS[..1], &SEATS[1..]);
     let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
@@ -96,12 +108,39 @@ fn nor_after_a_second_vouch_or_once_the_last_leader_is_back_on_an_empty_disk() -
     Ok(())
 }
 
+#[test]
+fn nor_if_every_store_stays_away() -> Result<()> {
+    let (mut script, sale) = return_to_the_first_machine(&[])?;
+    [SEATS, PAYMENTS, ORDERS].concat().into_iter().for_each(|node| script.cluster.crash(node));
+    script.denies_no_sale(sale)?;
+    let lookup = script.call(C0, Ask::Lookup(sale), ms(1_000));
+    ensure!(!matches!(lookup, Some(Response::Undecided)), "it says that there is no outcome");
+    Ok(())
+}
+
+/// Each has restarted, so it knows only what is in its log.
+#[test]
+fn nor_if_any_one_of_them_returns_later() -> Result<()> {
+    for back in [PAYMENTS, ORDERS] {
+        let (mut script, sale) = return_to_the_first_machine(&[])?;
+        script.cluster.has_lost_data = true;
+        script.run_for(ms(5));
+        [SEATS, PAYMENTS, ORDERS].concat().into_iter().for_each(|node| script.cluster.crash(node));
+        script.denies_no_sale(sale)?;
+        back.into_iter().for_each(|node| script.cluster.start(node));
+        script.denies_no_sale(sale)?;
+        script.denies_no_sale(sale)?;
+    }
+    Ok(())
+}
+
 // Known issue: forgotten-witness-outlasts-a-vouch
 #[test]
 #[should_panic(expected = "it was told Some(Decided(Aborted")]
-fn nor_if_every_store_stays_away() {
-    let (mut script, sale) = return_to_the_first_machine(&[]).unwrap();
-    [SEATS, PAYMENTS, ORDERS].concat().into_iter().for_each(|node| script.cluster.crash(node));
+fn nor_if_the_only_one_to_return_has_been_away_since_before_the_vouch() {
+    let (mut script, sale) = return_with_stores_away(&ORDERS, &[]).unwrap();
+    [SEATS, PAYMENTS].concat().into_iter().for_each(|node| script.cluster.crash(node));
+    ORDERS.into_iter().for_each(|node| script.cluster.start(node));
     script.denies_no_sale(sale).unwrap();
 }
 

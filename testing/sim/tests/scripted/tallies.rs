@@ -38,6 +38,14 @@ impl Script {
         Ok(sale)
     }
 
+    /// For a group that reaches no shard.
+    fn cancels_an_id_and_tells_nobody(&mut self) -> Result<()> {
+        let id = self.new_id(0);
+        let told = self.call(C2, Ask::Resolve(id), ms(5_000));
+        ensure!(!matches!(told, Some(Response::Decided(_))), "no shard has its tally: {told:?}");
+        Ok(())
+    }
+
     fn never_commits(&mut self, sale: Ask) -> Result<()> {
         let told = self.call(C0, sale, ms(5_000));
         ensure!(
@@ -106,15 +114,37 @@ fn old_disks_commit_no_id_that_was_aborted_and_sell_again_after_one_vouch() -> R
 }
 
 /// Nobody but the group has heard of the abort.
-// Known issue: unnoticed-old-majority
 #[test]
-#[should_panic(expected = "it has committed")]
-fn nor_one_that_was_aborted_while_every_store_was_down() {
+fn nor_one_that_was_aborted_while_every_store_was_down() -> Result<()> {
     let mut script = Script::new();
     let backup = script.back_up(GROUP);
     stores().into_iter().for_each(|node| script.cluster.crash(node));
+    let Ok(sale) = script.cancel_a_sale() else { return script.cancels_an_id_and_tells_nobody() };
+    script.swap(GROUP, backup, Cluster::cut_power);
+    script.reboot_the_stores();
+    script.never_commits(sale)
+}
+
+/// Each has one node left, which answers a roll call.
+#[test]
+fn nor_while_none_had_a_majority() -> Result<()> {
+    let mut script = Script::new();
+    let most = [SEATS, PAYMENTS, ORDERS].into_iter().flat_map(|it| [it[0], it[1]]);
+    most.for_each(|node| script.cluster.crash(node));
+    script.cancels_an_id_and_tells_nobody()
+}
+
+/// The stores are up, so the outcome is owed.
+// Known issue: unnoticed-old-majority
+#[test]
+#[should_panic(expected = "it has committed")]
+fn nor_while_every_store_answered_and_logged_nothing() {
+    let mut script = Script::new();
+    let backup = script.back_up(GROUP);
+    script.hold(|_, sent| sent.is_tally());
     let sale = script.cancel_a_sale().unwrap();
     script.swap(GROUP, backup, Cluster::cut_power);
+    script.lose_held();
     script.reboot_the_stores();
     script.never_commits(sale).unwrap();
 }
@@ -250,9 +280,7 @@ fn other_outcomes_do_not_make_up_for_a_forgotten_one() {
     }
     members.into_iter().for_each(|node| script.cluster.start(node));
     script.run_for(ms(3_000));
-    let other = Ask::Resolve(script.new_id(0));
-    let told = script.call(C2, other, ms(5_000));
-    assert!(matches!(told, Some(Response::Decided(_))), "{LOST_TRACK}: {told:?}");
+    script.cancels_an_id_and_tells_nobody().unwrap();
     script.restart(&[C0, C1, C2]);
     script.cluster.network.heal();
     script.run_for(ms(3_000));
@@ -333,9 +361,11 @@ fn the_loss_of_any_two_stores_delays_one_answer_by_a_moment() -> Result<()> {
 }
 
 #[test]
-fn that_of_all_delays_one_by_a_second_and_answers_wait_again_once_a_store_is_back() -> Result<()> {
+fn that_of_all_holds_back_outcomes_until_any_one_is_back() -> Result<()> {
     let mut script = Script::new();
     stores().into_iter().for_each(|node| script.cluster.crash(node));
+    script.cancels_an_id_and_tells_nobody()?;
+    ORDERS.into_iter().for_each(|node| script.cluster.start(node));
     for patience in [1_200, 15, 15] {
         let id = script.new_id(0);
         let told = script.call(C2, Ask::Resolve(id), ms(patience));
@@ -455,6 +485,31 @@ fn a_rebooted_group_tells_no_commit_that_no_shard_knows_of() -> Result<()> {
         Some(Response::Decided(other)) => bail!("{LOST_TRACK}: {other:?}"),
         _ => Ok(()),
     }
+}
+
+/// One shard's leader has taken the tally, but its followers get no entries. The roll call waits for the seats.
+#[test]
+fn nor_one_whose_tally_is_only_in_the_memory_of_a_shards_leader() -> Result<()> {
+    let mut script = Script::new();
+    script.sell_seat("0")?;
+    let is_kept_from = |(from, to), sent: &Sent| {
+        stores().contains(&to) && sent.carries_a_finish()
+            || sent.is_tally() && !PAYMENTS.contains(&to)
+            || from == PAYMENTS[0] && sent.contains("MsgAppend,")
+    };
+    script.hold(is_kept_from);
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let id = sale.id().context(LOST_TRACK)?;
+    script.send(C2, sale, ms(150));
+    script.run_for(ms(150));
+    [SEATS, [C0, C1, C2]].concat().into_iter().for_each(|it| script.cluster.cut_power(it));
+    [C0, C1, C2].into_iter().for_each(|it| script.cluster.start(it));
+    script.run_for(ms(3_000));
+    let told = script.call(C0, Ask::Lookup(id), ms(500));
+    ensure!(!matches!(told, Some(Response::Decided(_))), "no log has its tally: {told:?}");
+    script.lose_held();
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    script.each_member_tells(id)
 }
 
 impl Script {
@@ -586,9 +641,7 @@ fn a_shard_keeps_the_tally_of_a_forgotten_outcome_until_the_leader_has_checked_i
     script.cut(&members, &stores());
     script.run_for(ms(3_000));
     for _ in 0..3 {
-        let other = Ask::Resolve(script.new_id(0));
-        let told = script.call(C2, other, ms(5_000));
-        ensure!(matches!(told, Some(Response::Decided(_))), "{LOST_TRACK}: {told:?}");
+        script.cancels_an_id_and_tells_nobody()?;
     }
     script.restart(&members);
     script.hold(|_, sent| sent.is_roll_call());
@@ -620,7 +673,7 @@ fn failover(size: usize, dead_stores: usize) -> Result<Time> {
 #[test]
 fn a_dead_store_slows_a_failover_only_in_a_group_of_odd_size_and_by_a_second() -> Result<()> {
     let limits =
-        [(6, 0, 400), (6, 1, 400), (5, 0, 400), (5, 1, 1_400), (3, 1, 1_400), (3, 3, 2_400)];
+        [(6, 0, 400), (6, 1, 400), (5, 0, 400), (5, 1, 1_400), (3, 1, 1_400), (3, 2, 1_400)];
     for (size, dead_stores, limit) in limits {
         let took = failover(size, dead_stores)?;
         ensure!(took < ms(limit), "{size} members took {took:?} with {dead_stores} stores dead");
@@ -628,12 +681,12 @@ fn a_dead_store_slows_a_failover_only_in_a_group_of_odd_size_and_by_a_second() -
     Ok(())
 }
 
-/// The stand-in waits a second for the roll call and another for a tally. A hand-back would begin both again.
+/// The stand-in waits a second for the roll call. A hand-back would begin that again.
 #[test]
-fn a_stand_in_gives_an_outcome_before_it_hands_back_though_every_store_is_dead() -> Result<()> {
+fn a_stand_in_gives_an_outcome_before_it_hands_back_though_two_stores_are_dead() -> Result<()> {
     let mut script = Script::new();
     script.sell_seat("0")?;
-    stores().into_iter().for_each(|node| script.cluster.crash(node));
+    [SEATS, PAYMENTS].concat().into_iter().for_each(|node| script.cluster.crash(node));
     script.run_for(ms(2_000));
     script.cluster.pause(C2);
     script.run_for(ms(600));
@@ -641,7 +694,7 @@ fn a_stand_in_gives_an_outcome_before_it_hands_back_though_every_store_is_dead()
     // Late in the stand-in's roll call, or just after it.
     script.run_for(ms(1_000));
     let id = script.new_id(0);
-    let told = script.call(C0, Ask::Resolve(id), ms(1_500));
+    let told = script.call(C0, Ask::Resolve(id), ms(500));
     ensure!(matches!(told, Some(Response::Decided(_))), "it was told {told:?}");
     Ok(())
 }

@@ -33,6 +33,8 @@ pub enum Action {
     RecallFence(GroupId, Term),
     /// The log has all that this tally counts.
     NoteHeld(GroupId, Tally, AboutTallies),
+    /// A shard's leader, or else that member, has answered a roll call.
+    NoteAnswer(Nonce, Option<NodeId>),
     /// Count outcomes on from far beyond this.
     CountPast(u64),
     LogNamedTally,

@@ -128,6 +128,7 @@ impl Clearance {
             }
             Evidence::LeadersAnswer { shard, nonce, reached, memory } => {
                 self.note_leaders_answer((shard, nonce), reached, memory, view, out);
+                out.push(Action::NoteAnswer(nonce, None));
             }
             Evidence::ReplicasAnswer { holder, nonce, logged, term, layout } => {
                 if let Some(roll_call) = self.roll_call_with(nonce)
@@ -136,6 +137,7 @@ impl Clearance {
                     roll_call.await_layout(holder.0, layout);
                     roll_call.recall_fence(holder.0, term, view, out);
                 }
+                out.push(Action::NoteAnswer(nonce, Some(holder.1)));
             }
             Evidence::SparesAnswer { spare, nonce, layout } => {
                 if let Some(roll_call) = self.roll_call_with(nonce) {

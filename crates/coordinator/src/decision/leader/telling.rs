@@ -3,21 +3,26 @@
 //! The keys are free by then. Only one of a few quick [`Talliers`] is asked, so that the others' logs can go on in
 //! bulk. While it is late, more and more others are. And each is asked in its turn, which finds a quicker one.
 //!
-//! Outcomes are promised though every store is away. So once no shard has logged one for a second, none waits until
-//! a shard does.
+//! While every store is away no outcome is owed, and none is told: this log may be old without knowing it. After a
+//! vouch, whichever shard an old log reaches should expose it, so a leader's first tally then goes to them all.
+//! `testing/models/witnessing_stores.py` models this.
+//!
+//! Outcomes are owed, though, if the stores are up and cannot log, as on full disks or while they await an operator.
+//! So once some shard has answered the roll call for a second, and none has logged, no outcome waits while that lasts.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use ledgerline_model::layout::ClusterVersion;
-use ledgerline_model::{ByGroup, GroupId};
+use ledgerline_model::{ByGroup, Group, GroupId, NodeId};
 use ledgerline_protocol::tally::{AboutTallies, Counted, Tally};
 use ledgerline_protocol::{Every, Moment, Nonce, Response, ToShard, probe};
+use ledgerline_replica::LEAPS;
 
 use super::{Context, DecisionLeader, talliers::Talliers};
-use crate::Caller;
 use crate::decision::outcomes::{Record, State};
 use crate::shared::budget::cost;
+use crate::{Caller, Shared};
 
 /// Several times what a sound shard takes. Each further wait is longer by as much, up to [`MOST_LATE`] times.
 const LATE_AFTER: Duration = Duration::from_millis(20);
@@ -36,6 +41,8 @@ pub struct Telling {
     inherited: u64,
     /// It has proposed a [`Record::Author`] since.
     has_signed: bool,
+    /// The count of its first outcome, once every shard has been asked to log that.
+    spread: u64,
     /// The highest count of a tally that each shard has named, and that this log has.
     checked: ByGroup<u64>,
     /// The shards that kept another leader's tally when they were asked, since this one had yet to check it.
@@ -52,6 +59,9 @@ pub struct Telling {
     other: GroupId,
     late_at: Option<Moment>,
     times_late: u32,
+    /// Since it was last late: the shards' nodes that have answered the roll call alone, and whether a leader has.
+    answered_alone: BTreeSet<NodeId>,
+    has_a_leader_answered: bool,
     turns: Every,
 }
 
@@ -61,6 +71,7 @@ impl Telling {
             nonce,
             inherited: state.count,
             has_signed: false,
+            spread: 0,
             checked: ByGroup::default(),
             to_ask_again: BTreeSet::new(),
             talliers: Talliers::new(first),
@@ -71,6 +82,8 @@ impl Telling {
             other: first,
             late_at: None,
             times_late: 0,
+            answered_alone: BTreeSet::new(),
+            has_a_leader_answered: false,
             turns: Every::new(TURN_EVERY),
         }
     }
@@ -102,10 +115,15 @@ impl Telling {
 
     /// For any response that may rest on the applied log.
     pub fn tell(&mut self, caller: Caller, response: Response, cx: &mut Context) {
-        // Several rejections show one too.
-        let shows_an_outcome = !matches!(response, Response::Undecided | Response::Unavailable(_));
+        let needs_a_tally = match response {
+            Response::Unavailable(_) => false,
+            // Until some shard has taken one from this leader, its log may lack the outcome.
+            Response::Undecided => self.logged == 0,
+            // Several rejections show an outcome too.
+            _ => true,
+        };
         let count = cx.state.count.max(self.inherited);
-        if !shows_an_outcome || count <= self.logged {
+        if !needs_a_tally || count <= self.logged {
             cx.shared.respond(caller, response);
         } else if self.waiting.len() < MOST_WAITING {
             self.waiting.push_back((count, cx.now, caller, response));
@@ -134,6 +152,14 @@ impl Telling {
         }
     }
 
+    /// To a roll call, from a shard's leader or else from that member.
+    pub fn note_answer(&mut self, nonce: Nonce, member: Option<NodeId>) {
+        if nonce == self.nonce {
+            self.has_a_leader_answered |= member.is_none();
+            self.answered_alone.extend(member);
+        }
+    }
+
     fn note_logged(&mut self, shard: GroupId, count: u64) {
         self.talliers.note_logged(shard, count, count > self.logged);
         if count > self.logged {
@@ -158,8 +184,49 @@ impl Telling {
             cx.stats.waits.tally.record(cx.now - since);
             cx.shared.respond(caller, response);
         }
-        if self.turns.is_due(cx.now) {
+        let is_a_turn = self.turns.is_due(cx.now);
+        if is_a_turn {
             self.ask_others(1, cx);
+        }
+        // No earlier term is from after a vouch.
+        if self.nonce.term.0 >= LEAPS.start {
+            self.spread_the_first_tally(is_a_turn, cx);
+        }
+    }
+
+    /// A shard that has missed it is asked again in every turn. Its own turn may be seconds away.
+    fn spread_the_first_tally(&mut self, is_a_turn: bool, cx: &mut Context) {
+        let first = cx.state.count.min(self.inherited.saturating_add(1));
+        let is_new = first > self.inherited && mem::replace(&mut self.spread, first) < first;
+        if !is_new && !is_a_turn {
+            return;
+        }
+        for shard in cx.shared.topology.clone().shards() {
+            if self.talliers.logged_by(shard.id) < first {
+                self.ask(shard.id, cx);
+            }
+        }
+    }
+
+    /// Beyond [`MOST_LATE`], only the time in which some shard answers counts. The question bears the roll call's
+    /// nonce, so a shard that this leader has yet to hear from contradicts an old log by the same answer.
+    fn count_lateness(&mut self, cx: &mut Context) {
+        let Shared { topology, out, .. } = &mut *cx.shared;
+        let alone = mem::take(&mut self.answered_alone);
+        let has_answered = |shard: &Group| {
+            let answers = shard.members.iter().filter(|it| alone.contains(it));
+            shard.members.quorums().is_majority(answers.count())
+        };
+        let is_one_up = mem::take(&mut self.has_a_leader_answered)
+            || topology.shards().iter().any(has_answered);
+        self.times_late = match is_one_up || self.times_late < MOST_LATE {
+            true => GIVES_UP_AFTER.min(self.times_late + 1),
+            false => MOST_LATE.max(self.times_late - 1),
+        };
+        if self.times_late >= MOST_LATE {
+            let question = || ToShard::RollCall(cx.replica.group(), self.nonce).into();
+            let members = topology.shards().iter().flat_map(|it| it.members);
+            out.extend(members.map(|it| (it, question())));
         }
     }
 
@@ -167,7 +234,7 @@ impl Telling {
         let is_late = *self.late_at.get_or_insert(cx.now + LATE_AFTER) <= cx.now;
         if is_late {
             probe!("a tally is late");
-            self.times_late = GIVES_UP_AFTER.min(self.times_late + 1);
+            self.count_lateness(cx);
             let lateness = self.times_late.min(MOST_LATE);
             self.late_at = Some(cx.now + LATE_AFTER * lateness);
             self.ask_others(lateness as usize, cx);
