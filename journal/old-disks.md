@@ -18,7 +18,7 @@ A replica that cannot vouch for its disk asks the others how far the group got, 
 |---|---|---|---|
 | 1 | An answer is *verified* if its giver is sound, or is catching up and passes on its floor. One that has lost data must have had that floor from verified answers itself, or have followed a leader to it. | `unverified-answers-count`, `lost-replica-answers`, `floor-kept-from-a-suspect`, `rebooted-vouch-through-the-lost`, `follower-without-a-table-is-not-believed` | loses |
 | 2 | A round has enough answers if (a) a majority of the group gave verified ones, or (b) all the others answered, only a minority is known to be bad, and a majority answered from disks that are not empty or damaged. | `rejoin-on-two-answers`, `anybody-joins-on-half`, `exposed-disk-counts-as-empty`, `rejoined-replica-takes-no-floor` | loses |
-| 3 | The last round counts only members that answered an earlier one in the same life. | `rejoin-in-one-round`, `answer-from-an-earlier-life-counts` | loses |
+| 3 | The last round counts only members that answered an earlier one in the same life. With five or more, that one must follow the asker's generation. | `answer-from-before-the-generation-counts`, `rejoin-in-one-round`, `answer-from-an-earlier-life-counts` | loses |
 | 4 | Lowering a floor takes such a round too, with only sound members as verified. | `floor-never-lowered`, `floor-lowered-on-any-word`, `floor-lowered-on-two-answers` | loses, or elects nobody |
 | 5 | **Marks.** Once its group serves, the leader notes each member's last acknowledged, replicated entry. Every message and frame carries these. A replica that lacks its own marked entry has lost data. | `marks-never-raised`, `marks-wait-for-an-entry`, `own-mark-ignored` | two leaders |
 | 6 | A replica that lacks anybody's marked entry neither stands nor leads. | `candidate-ignores-marks` | loses |

@@ -10,6 +10,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 **Fixed: lost commits**
 
 - [two-majorities](two-majorities.md): A rebuilt or moved member let a group have two majorities, and a seat was sold twice
+- [successor-counts-a-lost-answer](successor-counts-a-lost-answer.md): A rebuilt machine joined although too few still knew of it
 - [bootstrap-forms-a-twin](bootstrap-forms-a-twin.md): `bootstrap` took silence for a new cluster
 - [a-copy-of-an-overruled-history](a-copy-of-an-overruled-history.md): A replica installed a copy of an overruled history
 - [missed-log-of-an-overruled-history](missed-log-of-an-overruled-history.md): A replica applied missed entries that a founder had overruled

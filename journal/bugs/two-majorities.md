@@ -35,7 +35,7 @@ That wait is forced. Six sound members and a rebooted one hold the same bytes as
 | The same, with nine of twelve up | It seems safe by counting, but not beside a member that joined on half. It was not modelled, and gains nothing for six. |
 
 **Why the model missed it.** It stopped a former holder at once. A replaced machine could return, but only in random walks, which never took the twenty right steps in a row. And nothing looked ahead while a seat had two machines.
-
+[`old-disks.rs`](../../testing/models/old-disks.txt) now lets both run, and checks that no majority would go on with the earlier. It finds both histories, and [one more](successor-counts-a-lost-answer.md).
 [`holders.py`](../../testing/models/holders.py) explores both sides of a partition in full, for every size and limit: all 38 cases hold, and so do the 14 that begin after a join on half.
 
 **Where else half is relied on.** Each of these was read for the same mistake.

@@ -133,6 +133,10 @@ impl Guard {
     /// even be the newer of the two. But it must take a later generation. Inherited files, though, are
     /// older than any generation of their tenure.
     pub(super) fn begin_inquiry_again(&mut self, step: &mut Step) {
+        // Two suspects could otherwise outbid each other for ever, with neither getting as far as taking part.
+        if !self.standing.needs_generation() {
+            self.standing.displaced_at = [self.standing.displaced_at[1], Some(step.view.ticks)];
+        }
         let may_have_inherited =
             self.standing.has_only_inherited || step.view.tenure().testator().is_some();
         if may_have_inherited && self.standing.is_suspect() && !self.standing.is_lost() {
@@ -140,8 +144,6 @@ impl Guard {
         } else if self.standing.is_suspect() {
             self.standing.restart_inquiry(step.rng);
             self.begin_new_life(step);
-        } else {
-            self.standing.displaced_at = [self.standing.displaced_at[1], Some(step.view.ticks)];
         }
     }
 

@@ -17,6 +17,8 @@
 //! 3. Only members that have answered an earlier round in the same life count in the last. That round
 //!    made them deaf to its past lives (see `link`, and `hearsay` for the rest). Whatever was replicated
 //!    with the help of those lives is by then on one of their disks, so the last round hears of it.
+//!    In a group that must survive a bad disk beside a replaced machine, that earlier round must follow the generation.
+//!    All of them then have it at one instant, so whoever of them loses it later is told of it again.
 //! 4. It adopts the highest term, counts its vote in that term as spent, and takes the furthest
 //!    log position as its *floor*.
 //! 5. It *catches up*: it follows, but neither stands for election nor votes for a log below the
@@ -60,7 +62,7 @@ pub struct Standing {
     pub(super) inherited_at: u64,
     /// Its files are a predecessor's, and it has taken no generation on them, except as a founder's guest.
     pub(super) has_only_inherited: bool,
-    /// The last two ticks at which another disk took its seat while it was taking part.
+    /// The last two ticks at which another disk took its seat while it was taking part, or had taken a generation.
     pub(super) displaced_at: [Option<u64>; 2],
 }
 
@@ -400,6 +402,9 @@ impl Standing {
             *floor = if is_last { reach.min(*floor) } else { *floor };
             AfterRound::CheckFloor
         } else if !mem::replace(&mut rejoin_round.has_claimed, true) {
+            if Quorums::of(members).minority() > 1 {
+                rejoin_round.first = mem::take(&mut rejoin_round.earlier);
+            }
             AfterRound::TakeGeneration
         } else if is_last {
             AfterRound::EndInquiry { is_informed }

@@ -128,6 +128,21 @@ impl Cluster {
         self.resume_unaware(node, unnoticed);
     }
 
+    /// Both machines stay alive, as on the two sides of a partition: the one that runs is paused, and the other runs.
+    pub fn take_turns(&mut self, other: &mut Original) {
+        let node = other.node;
+        trace!(self.now, "FAULT: the other machine of {node} runs");
+        self.pause(node);
+        other.host = self.exchange(node, mem::take(&mut other.host));
+        self.reconnect(node);
+        self.resume(node, Duration::ZERO);
+    }
+
+    /// Whether a real node would exit now, and leave its place to the other machine.
+    pub fn would_give_way(&mut self, node: NodeId) -> bool {
+        self.process(node).is_some_and(|it| it.has_a_living_twin())
+    }
+
     /// The groups that only the successor has files of. For those, the original's return is a wiped disk.
     fn gained_since(&self, original: &Original) -> Vec<GroupId> {
         let groups = self.topology.groups_of(original.node).map(|it| it.id);

@@ -3,14 +3,15 @@
 //! The *front* has the successor, and the shards. The former holder runs on *behind* the cut, where bad disks turn up later.
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::{GroupId, NodeId, Quorums, TxnId};
+use ledgerline_model::status::Standing;
+use ledgerline_model::{GroupId, NodeId, Quorums, Topology, TxnId};
 use ledgerline_node::Message;
 use ledgerline_protocol as protocol;
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::outages::Backup;
-use ledgerline_sim::{Setup, Shape, ms};
+use ledgerline_sim::{Setup, Shape, ms, us};
 
-use crate::{C0, LOST_TRACK, Script};
+use crate::{C0, C1, C2, LOST_TRACK, Script};
 
 const DECISION: GroupId = GroupId(1);
 
@@ -182,4 +183,97 @@ fn half_of_a_group_take_the_other_half_back_on_empty_disks_once_all_of_those_are
         script.finish()?;
     }
     Ok(())
+}
+
+/// The first to log the successor's generation loses its disk, and rejoins on the word of the former holder and of two
+/// who have yet to hear. The successor must not go on counting that one.
+#[test]
+fn a_successor_waits_until_a_majority_has_had_its_generation_at_once() -> Result<()> {
+    let mut script = Script::of_size(5, None)?;
+    let (replaced, forgetful, unaware, [shared, other]) = (NodeId(3), NodeId(4), C1, [C0, C2]);
+    let generation =
+        |it: &mut Script| it.cluster.replica(replaced, DECISION).map(|it| it.storage.generation);
+    script.cut_off(&[unaware]);
+    let mut machine = script.cluster.replace(replaced, true).context(LOST_TRACK)?;
+    while generation(&mut script) <= Some(0) {
+        script.run_for(us(20));
+    }
+    script.cut_off(&[replaced, forgetful]);
+    script.run_for(ms(100));
+
+    script.cut_off(&[replaced]);
+    script.cluster.cut_power(forgetful);
+    script.cluster.put_disk_back(forgetful, Backup::default());
+    script.cluster.take_turns(&mut machine);
+    script.cut_off(&[other]);
+    script.cluster.start(forgetful);
+    script
+        .until(script.now() + ms(2_000), "it has rejoined", |it| !it.doubts_its_disk(forgetful))?;
+    script.run_for(ms(1_000));
+
+    script.cut_off(&[unaware, forgetful]);
+    script.cluster.take_turns(&mut machine);
+    if let Some(sale) = script.try_to_sell(shared) {
+        script.cut_off(&[unaware, forgetful, replaced]);
+        script.cluster.take_turns(&mut machine);
+        script.does_not_deny(unaware, sale)?;
+    }
+    ensure!(script.doubts_its_disk(replaced), "the successor has joined, and only two know of it");
+    Ok(())
+}
+
+/// Each takes the other's connections before that has rejoined. All links are renewed each time, so the group suffers too.
+#[test]
+fn of_two_machines_that_outbid_each_other_the_old_one_gives_way_though_neither_rejoins()
+-> Result<()> {
+    let (mut script, node) = (Script::of_size(6, None)?, NodeId(5));
+    let catalogs = |it: &mut Script| it.cluster.replica(node, Topology::CATALOG);
+    let first = catalogs(&mut script).context(LOST_TRACK)?.storage.generation;
+    let answers = Vec::from_iter((0..5).map(|it| (NodeId(it), node)));
+    let mut machine = script.cluster.replace(node, true).context(LOST_TRACK)?;
+    // The new machine, the old, and the new again.
+    for generation in first + 1..=first + 3 {
+        while catalogs(&mut script).context(LOST_TRACK)?.storage.generation < generation {
+            ensure!(script.now() < ms(5_000), "{LOST_TRACK}");
+            script.run_for(us(20));
+        }
+        script.cluster.network.cut(&answers);
+        script.run_for(ms(50));
+        let standing = catalogs(&mut script).context(LOST_TRACK)?.standing;
+        ensure!(matches!(standing, Standing::Suspect { .. }), "{LOST_TRACK}");
+        ensure!(!script.cluster.would_give_way(node), "one displacement proves nothing");
+        script.cluster.network.mend(&answers);
+        script.cluster.take_turns(&mut machine);
+        [Topology::CATALOG, DECISION]
+            .into_iter()
+            .for_each(|it| script.expect_exposure(&[node], it));
+    }
+    script.until(script.now() + ms(1_000), "it gives way", |it| it.cluster.would_give_way(node))
+}
+
+/// Every present member has seen `C1` go further, but the former holder has not. The two hold the same bytes as if `C2`
+/// had died at the time of the snapshot, and would then owe an answer.
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "the sale was acknowledged, and now it is")]
+fn a_disk_that_goes_back_with_its_witness_makes_no_majority_with_a_former_holder() {
+    let mut script = Script::of_size(3, None).unwrap();
+    let spare = script.cluster.topology.coordinators()[3];
+    let (backup, witnesses) =
+        (script.cluster.back_up_disk(C1), script.cluster.host(C1).drive.state().witnesses.clone());
+    script.keep_the_move_from(&[C0]);
+    let layout = script.layout_that_moves(C0, spare);
+    script.tell(&[C1, C2, spare], &layout);
+    let sale = script.try_to_sell(C2).expect(LOST_TRACK);
+    script.run_for(ms(500));
+
+    script.cut_off(&[C0, C1]);
+    script.cluster.hold = None;
+    script.cluster.has_lost_data = true;
+    script.cluster.crash(C1);
+    script.cluster.put_disk_back(C1, backup);
+    script.cluster.host(C1).drive.state().witnesses = witnesses;
+    [Topology::CATALOG, DECISION].into_iter().for_each(|it| script.expect_exposure(&[C1], it));
+    script.cluster.start(C1);
+    script.does_not_deny(C0, sale).unwrap();
 }

@@ -65,6 +65,8 @@ pub(super) struct RejoinRound {
     pub(super) answers: [Option<(Answer, u64)>; Membership::MOST],
     /// By member: the same, from before this round.
     pub(super) earlier: [Option<(Answer, u64)>; Membership::MOST],
+    /// By member: the same, from before the asker's generation, if that does not count as an earlier round.
+    pub(super) first: [Option<(Answer, u64)>; Membership::MOST],
     pub(super) has_claimed: bool,
     pub(super) is_vouched_for: bool,
     pub(super) takes_only_verified: bool,
@@ -100,7 +102,7 @@ impl RejoinRound {
     }
 
     pub(super) fn latest(&self, peer: Member) -> Option<Answer> {
-        Some(self.answers[peer.0].or(self.earlier[peer.0])?.0)
+        Some(self.answers[peer.0].or(self.earlier[peer.0]).or(self.first[peer.0])?.0)
     }
 
     /// With `twice`, only of those members that have answered before in the same life.
