@@ -517,3 +517,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [busy-document-stalls-a-split](busy-document-stalls-a-split.md): A busy document stalled a split
 - [locks-hides-claims-and-timers](locks-hides-claims-and-timers.md): `locks` left out claims, and misnamed timers
 - [urgent-flush-waits-for-a-resting-one](urgent-flush-waits-for-a-resting-one.md): An urgent flush waited for one that was resting
+- [archiver-never-catches-up-on-a-slow-link](archiver-never-catches-up-on-a-slow-link.md): An archiver that was behind never caught up on a slow link
+- [busy-backup-never-gives-up](busy-backup-never-gives-up.md): A backup never gave up while one decision group was down and another was busy

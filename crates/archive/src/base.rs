@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::select, stream};
 use ledgerline_coordinator::history;
 use ledgerline_follow::Lenders;
 use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology, layout::Layout};
@@ -25,6 +25,8 @@ const GROUPS_AT_ONCE: usize = 4;
 const LAYOUT_TRIES: usize = 5;
 /// For one replica to take a checkpoint.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A loan lapses after a minute without a request, and a slow place can take longer to store one piece.
+const RENEW_AFTER: Duration = Duration::from_secs(20);
 const GROWN: &str = "decision groups have just been added";
 
 pub struct BaseTaker<'a, S, P> {
@@ -217,7 +219,15 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
             hash.update(&piece);
             ensure!(end < info.bytes || hash.digest() == info.hash, "a replica's file is damaged");
             (self.report)(Progress::Writing { bytes: piece.len() });
-            self.archive.put(&name, piece).await?;
+            let renewals = async {
+                loop {
+                    self.source.sleep(RENEW_AFTER).await;
+                    let last_byte =
+                        Borrow::Piece { reader, run: info.hash, offset: info.bytes - 1 };
+                    _ = self.source.borrow(lenders.current(group), group.id, last_byte).await;
+                }
+            };
+            select(pin!(self.archive.put(&name, piece)), pin!(renewals)).await.factor_first().0?;
         }
         Ok(())
     }

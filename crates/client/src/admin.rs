@@ -151,7 +151,8 @@ impl Client {
     where
         T: DeserializeOwned,
     {
-        let (status, body) = self.node(node).connect().await?.send(method, path, body).await?;
+        let (status, body) =
+            self.node(node).connect().await?.send(method, path, body, drop).await?;
         if status.is_success() {
             return serde_json::from_slice(&body).map_err(Error::unavailable);
         }
@@ -206,7 +207,18 @@ pub struct HttpConnection {
 impl HttpConnection {
     /// Returns the response's status and body.
     pub async fn post(&self, path: &str, body: String) -> Result<(StatusCode, Bytes), Error> {
-        self.send(Method::POST, path, body).await
+        self.send(Method::POST, path, body, drop).await
+    }
+
+    /// The same, or a GET if there is no body. It tells `note` the size of each part of the answer, as that arrives.
+    pub async fn call(
+        &self,
+        path: &str,
+        body: Option<String>,
+        note: impl FnMut(usize),
+    ) -> Result<(StatusCode, Bytes), Error> {
+        let method = if body.is_some() { Method::POST } else { Method::GET };
+        self.send(method, path, body.unwrap_or_default(), note).await
     }
 
     async fn send(
@@ -214,6 +226,7 @@ impl HttpConnection {
         method: Method,
         path: &str,
         body: String,
+        mut note: impl FnMut(usize),
     ) -> Result<(StatusCode, Bytes), Error> {
         let request =
             Request::builder().method(method).uri(path).body(tonic::body::Body::new(body));
@@ -221,7 +234,9 @@ impl HttpConnection {
         *request.headers_mut() = self.headers.clone();
         let response = self.channel.clone().oneshot(request).await.map_err(Error::unavailable)?;
         let status = response.status();
-        Ok((status, response.into_body().collect().await.map_err(Error::unavailable)?.to_bytes()))
+        let body =
+            response.into_body().inspect_frame(|it| note(it.data_ref().map_or(0, Bytes::len)));
+        Ok((status, body.collect().await.map_err(Error::unavailable)?.to_bytes()))
     }
 }
 

@@ -133,7 +133,7 @@ impl Lenders {
             let answers = ends(replicas, group).await;
             let is_up = |&it: &usize| answers.iter().any(|(node, _)| *node == member(group, it));
             let current = self.passed_over.load(Relaxed);
-            if is_up(&current) {
+            if is_up(&current) || replicas.is_sending(member(group, current)) {
                 continue;
             }
             for passed_over in (current..).take(group.members.len()).filter(is_up) {

@@ -22,4 +22,8 @@ pub use self::lenders::{Lenders, NotKept, end_of_log};
 pub trait Replicas {
     async fn borrow(&self, node: NodeId, group: GroupId, borrow: Borrow) -> Result<Lent>;
     async fn sleep(&self, duration: Duration);
+    /// Whether bytes are arriving from the node just now. A short answer may be queued behind them.
+    fn is_sending(&self, _node: NodeId) -> bool {
+        false
+    }
 }

@@ -1,9 +1,10 @@
 //! What `ledgerline backup` and `ledgerline archive` ask of nodes. These calls are no part of the public API.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use axum::Json;
-use futures_util::future::join_all;
+use bytes::Bytes;
+use futures_util::{future::join_all, stream};
 use ledgerline_model::{GroupId, Invalid, Timestamp, limits};
 use ledgerline_protocol::lending::{Addressed, Borrow, Follow, Followed, Hold};
 use ledgerline_protocol::{Admin, DateQuestion, ReadPlan, Request, Response, Unavailable, codec};
@@ -17,6 +18,8 @@ use crate::problem::Problem;
 const FOLLOW_TIMEOUT: Duration = Duration::from_millis(250);
 /// For a hold that the answer depends on.
 const LOGGING_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection is closed unless it collects a whole part now and then, however many answers share its link.
+const PART_BYTES: usize = 64 << 10;
 
 pub async fn hold(api: Api, body: Body) -> Result<Json<Followed>, Problem> {
     let (holds, topology) = (api.addressed::<Vec<(GroupId, Hold)>>(body)?, api.topology());
@@ -34,10 +37,15 @@ pub async fn hold(api: Api, body: Body) -> Result<Json<Followed>, Problem> {
     Ok(Json(Followed { through, layout: api.topology().version(), second }))
 }
 
-pub async fn borrow(api: Api, group: Segment, body: Body) -> Result<Vec<u8>, Problem> {
+pub async fn borrow(api: Api, group: Segment, body: Body) -> Result<axum::body::Body, Problem> {
     match api.ask_me(Admin::Borrow(api.my_group(group)?, api.addressed::<Borrow>(body)?)).await {
         Response::Lent(lent) => {
-            Ok(api.costly.encode(usize::MAX, move || codec::encode(&lent)).await)
+            let whole =
+                Bytes::from(api.costly.encode(usize::MAX, move || codec::encode(&lent)).await);
+            let starts = (0..whole.len()).step_by(PART_BYTES);
+            let part =
+                move |at| Ok::<_, Infallible>(whole.slice(at..whole.len().min(at + PART_BYTES)));
+            Ok(axum::body::Body::from_stream(stream::iter(starts.map(part))))
         }
         other => Err(other.into()),
     }

@@ -128,18 +128,20 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
             }
             self.add_losses(&mut draft).await;
             let has_the_tail = self.archive.still_has(&tail).await?;
+            let entries = draft.segment.logs.iter().flat_map(|(_, it)| &it.entries);
+            let bytes = entries.map(|it| it.data.len()).sum();
+            if has_more {
+                (self.report)(Progress::Writing { bytes });
+            }
             let is_own = self.append(&draft.segment).await?;
             gap =
                 gap.or((!has_the_tail).then(|| format!("{} has gone", segment_name(tail.number))));
             // The other archiver may have what this one found lost.
             gap = gap.filter(|_| is_own);
-            if has_more && !self.is_continuous {
-                let entries = draft.segment.logs.iter().flat_map(|(_, it)| &it.entries);
-                (self.report)(Progress::Copied {
-                    bytes: entries.map(|it| it.data.len() as u64).sum(),
-                });
-            }
             let summary = &draft.segment.summary;
+            if has_more && !self.is_continuous && self.has_come_nearer(&tail, summary) {
+                (self.report)(Progress::Copied { bytes: bytes as u64 });
+            }
             let next = Draft::after(summary, draft.read_from, self.source.now());
             let Draft { asked, failed_at, is_behind, .. } = draft;
             *slot = is_own.then_some(Draft { asked, failed_at, is_behind, ..next });
@@ -153,6 +155,12 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
             self.begin_chain(tail).await?;
         }
         setback.map_or(Ok(has_more), Err)
+    }
+
+    /// To what a backup waits for. While one group is down, no amount of the others' logs is of use to that.
+    fn has_come_nearer(&self, before: &Summary, after: &Summary) -> bool {
+        lowest_mark(&before.cursors) < self.awaited.get().min(lowest_mark(&after.cursors))
+            || catalog_index(before) < self.owed_index.get().min(catalog_index(after))
     }
 
     /// A commit that has just been read may be of a newer shard than the draft has, and of a newer second.

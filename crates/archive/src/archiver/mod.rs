@@ -48,6 +48,8 @@ pub struct Archiver<'a, S, P> {
     bases_at_tail: Cell<u64>,
     /// The archive should be resolved up to here without delay.
     owed: Cell<Timestamp>,
+    /// The part of that for which somebody waits.
+    awaited: Cell<Timestamp>,
     /// The same for the catalog's log.
     owed_index: Cell<u64>,
     stored_layout: RefCell<Option<Arc<Layout>>>,
@@ -101,6 +103,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             bases,
             bases_at_tail,
             owed,
+            awaited: Cell::default(),
             owed_index,
             stored_layout,
             looks: Cell::new(0),
@@ -267,6 +270,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
     async fn caught_up(&self) -> Summary {
         let (fresh, layout) = self.persist(async || self.follow(Vec::new()).await).await;
         self.owed.update(|owed| owed.max(fresh));
+        self.awaited.set(fresh);
         // The catalog's log has no marks, so it is asked where that ends, in each chain anew.
         let mut asked_in = None;
         loop {

@@ -1,6 +1,7 @@
 //! `ledgerline backup` and `ledgerline archive`.
 
 mod drafts;
+mod links;
 pub mod narrator;
 pub mod place;
 mod s3;

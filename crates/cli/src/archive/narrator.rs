@@ -1,6 +1,7 @@
 //! Shows how a long command gets on: as a bar on a terminal, and otherwise as a line now and then.
 
 use std::cell::{Cell, RefCell};
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
@@ -13,12 +14,32 @@ use super::s3;
 /// Between two lines on the same subject.
 const QUIET: Duration = Duration::from_secs(5);
 
+/// A download that has come so far is no mere poll.
+const LARGE_BYTES: usize = 64 << 10;
+
+/// Until then, a lack of news may mean only a slow link. A setback ends that.
+static TRANSFERRING_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
+
+fn transferring_until() -> MutexGuard<'static, Option<Instant>> {
+    TRANSFERRING_UNTIL.lock().expect("it is held only to be read or set")
+}
+
+fn allow_time_for(bytes: usize) {
+    let mut until = transferring_until();
+    *until = until.max(Some(Instant::now() + s3::time_to_write(bytes)));
+}
+
+/// So much of one answer or file has arrived, and more may follow.
+pub fn note_download(bytes: usize) {
+    if bytes > LARGE_BYTES {
+        allow_time_for(0);
+    }
+}
+
 pub struct Narrator {
     bar: RefCell<ProgressBar>,
     bytes: Cell<u64>,
     last_progress: Cell<Instant>,
-    /// Until then, silence may mean only a slow link. A setback ends that.
-    writing_until: Cell<Instant>,
     last_line: Cell<Instant>,
     last_setback: RefCell<Option<(String, Instant)>>,
 }
@@ -27,14 +48,7 @@ impl Narrator {
     pub fn new() -> Self {
         let (bar, now) = (ProgressBar::hidden().into(), Cell::new(Instant::now()));
         let (bytes, last_setback) = Default::default();
-        Self {
-            bar,
-            bytes,
-            last_progress: now.clone(),
-            writing_until: now.clone(),
-            last_line: now,
-            last_setback,
-        }
+        Self { bar, bytes, last_progress: now.clone(), last_line: now, last_setback }
     }
 
     pub fn tell(&self, progress: Progress) {
@@ -57,13 +71,9 @@ impl Narrator {
                 self.bytes.update(|sum| sum + bytes);
                 bar.set_message(HumanBytes(self.bytes.get()).to_string());
             }
-            Progress::Writing { bytes } => {
-                return self
-                    .writing_until
-                    .update(|it| it.max(Instant::now() + s3::time_to_write(bytes)));
-            }
+            Progress::Writing { bytes } => return allow_time_for(bytes),
             Progress::Setback(error) => {
-                self.writing_until.set(Instant::now());
+                *transferring_until() = None;
                 let mut last = self.last_setback.borrow_mut();
                 if last.as_ref().is_none_or(|(_, told)| told.elapsed() >= QUIET) {
                     bar.suspend(|| note!("warning: {error:#}. Trying again"));
@@ -90,7 +100,8 @@ impl Narrator {
 
     /// Ends once there has been no progress for so long, with the last setback.
     pub async fn stalled_for(&self, patience: Duration) -> anyhow::Error {
-        while Instant::now() < self.writing_until.get().max(self.last_progress.get() + patience) {
+        let deadline = || transferring_until().max(Some(self.last_progress.get() + patience));
+        while Some(Instant::now()) < deadline() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
         let cause = self.last_setback.take().map_or("nobody answers".into(), |(cause, _)| cause);

@@ -10,6 +10,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::{Certificate, ClientOptions, GetOptions, GetRange, RetryConfig};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 
+use super::narrator::note_download;
+
 type Variables = BTreeMap<String, String>;
 
 const PROFILE_VARIABLES: [&str; 4] =
@@ -49,7 +51,10 @@ pub async fn download(store: &dyn ObjectStore, path: &Path) -> object_store::Res
     let (mut content, mut chunks, mut resumed_at) = (Vec::new(), first.into_stream(), 0);
     loop {
         match chunks.try_next().await {
-            Ok(Some(chunk)) => content.extend_from_slice(&chunk),
+            Ok(Some(chunk)) => {
+                content.extend_from_slice(&chunk);
+                note_download(content.len());
+            }
             Err(error) if content.len() == resumed_at => return Err(error),
             Err(_) if content.len() < size => {
                 resumed_at = content.len();

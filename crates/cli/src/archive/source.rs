@@ -1,29 +1,30 @@
 //! A running cluster, as an archiver reaches it: each node directly, so that no copy passes through a leader.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{TryFutureExt, future::select_ok};
 use ledgerline_archive::Source;
-use ledgerline_client::{Client, HttpConnection};
+use ledgerline_client::Client;
 use ledgerline_follow::Replicas;
 use ledgerline_model::{GroupId, NodeId, Timestamp, layout::Layout};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::lending::{Addressed, Borrow, Followed, Hold, Lent};
 use serde::Serialize;
-use tokio::time::timeout;
 
-/// For an answer of a few bytes, and for one of megabytes.
+use super::links::Links;
+
+/// For a node's silence about what it knows at once, and about what may need its disk.
 const SHORT: Duration = Duration::from_secs(1);
 const LONG: Duration = Duration::from_secs(6);
 
 pub struct Nodes {
     client: RefCell<Client>,
     layout: RefCell<Arc<Layout>>,
-    connections: RefCell<BTreeMap<NodeId, Rc<HttpConnection>>>,
+    links: Links,
     /// The place of the one that answered last.
     coordinator: Cell<usize>,
 }
@@ -31,7 +32,7 @@ pub struct Nodes {
 impl Nodes {
     pub fn new(client: Client) -> Self {
         let layout = Arc::new(client.topology().layout().clone()).into();
-        Self { client: client.into(), layout, connections: <_>::default(), coordinator: 0.into() }
+        Self { client: client.into(), layout, links: Links::default(), coordinator: 0.into() }
     }
 
     async fn post(
@@ -43,45 +44,34 @@ impl Nodes {
     ) -> Result<Bytes> {
         let client = self.client.borrow().clone();
         let cluster = client.topology().file().id.clone();
-        let exchange = async {
-            let known = self.connections.borrow().get(&node).cloned();
-            let connection = match known {
-                Some(connection) => connection,
-                None => Rc::new(client.node(node).connect().await?),
-            };
-            self.connections.borrow_mut().insert(node, connection.clone());
-            let body = serde_json::to_string(&Addressed { cluster, request })?;
-            let (status, body) = connection.post(path, body).await?;
-            if !status.is_success() {
-                let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-                bail!("{}", problem["detail"].as_str().unwrap_or(status.as_str()));
-            }
-            Ok(body)
-        };
-        let result = timeout(patience, exchange).await.context("no answer in time").flatten();
-        let result = result.inspect_err(|_| drop(self.connections.borrow_mut().remove(&node)));
-        result.with_context(|| client.topology().node(node).name.clone())
+        let body = serde_json::to_string(&Addressed { cluster, request })?;
+        self.links.call((&client, node), path, Some(body), patience).await
     }
-}
 
-impl Nodes {
     /// Brings its layout up to the answer's, too.
     async fn pass_holds(&self, holds: Vec<(GroupId, Hold)>) -> Result<Followed> {
         let client = self.client.borrow().clone();
         let coordinators = client.topology().coordinators();
-        let ask = |at: usize| {
+        let ask = |at: usize, patience| {
             let node = coordinators[at % coordinators.len()];
-            Box::pin(self.post(node, "/v1/archive/holds", &holds, SHORT).map_ok(move |it| (at, it)))
+            Box::pin(
+                self.post(node, "/v1/archive/holds", &holds, patience).map_ok(move |it| (at, it)),
+            )
         };
         // Neighbours tend to fall silent together, and a hold may be sent many times.
-        let (at, answer) = match ask(self.coordinator.get()).await {
+        let (at, answer) = match ask(self.coordinator.get(), SHORT).await {
             Ok(answer) => answer,
-            Err(_) => select_ok((0..coordinators.len()).map(ask)).await?.0,
+            Err(_) => select_ok((0..coordinators.len()).map(|at| ask(at, LONG))).await?.0,
         };
         self.coordinator.set(at);
         let followed: Followed = serde_json::from_slice(&answer)?;
         if followed.layout > client.topology().version() {
-            let client = client.refreshed().await;
+            // A base that went by an earlier one would lack a store.
+            let layout = self
+                .links
+                .call((&client, coordinators[at % coordinators.len()]), "/v1/layout", None, LONG)
+                .await?;
+            let client = self.client.borrow().with_layout(Layout::from_json(&layout)?)?;
             self.layout.replace(Arc::new(client.topology().layout().clone()));
             self.client.replace(client);
         }
@@ -111,6 +101,10 @@ impl Replicas for Nodes {
         let (path, patience) = (format!("/v1/node/groups/{name}/borrow"), [LONG, SHORT]);
         let answer = self.post(node, &path, borrow, patience[usize::from(is_small)]).await?;
         codec::decode(&answer).context("the node runs another build than this command")
+    }
+
+    fn is_sending(&self, node: NodeId) -> bool {
+        self.links.is_sending(node)
     }
 
     async fn sleep(&self, duration: Duration) {

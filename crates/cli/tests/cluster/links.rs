@@ -1,6 +1,6 @@
 //! A proxy before each coordinator, for faults between a client and the cluster.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use ledgerline_model::Topology;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -14,6 +14,8 @@ pub enum Mood {
     Cut,
     /// Half of the time, the link hangs up in place of an answer.
     LosingAnswers,
+    /// Each part of an answer, of up to 16 KiB, takes so long.
+    Slow(Duration),
 }
 
 pub struct Links {
@@ -63,6 +65,10 @@ async fn carry(
                 let count @ 1.. = count? else { return Ok(()) };
                 if *mood.borrow() == Mood::LosingAnswers && fastrand::bool() {
                     return Ok(());
+                }
+                let now = *mood.borrow();
+                if let Mood::Slow(delay) = now {
+                    tokio::time::sleep(delay).await;
                 }
                 caller.write_all(&answer[..count]).await?;
             }

@@ -13,6 +13,7 @@ mod commands;
 mod connections;
 mod content;
 mod directories;
+mod distant_backups;
 mod exports;
 mod faults;
 mod full_disks;

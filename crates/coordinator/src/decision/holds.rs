@@ -61,6 +61,14 @@ impl Holds {
         }
     }
 
+    /// The release to log before this hold, if there is no room for it beside one that keeps nothing any longer.
+    pub fn making_room_for(&self, hold: Hold) -> Option<Hold> {
+        let is_new = matches!(hold, Hold::Log { .. }) && !self.has_reader_of(hold);
+        let (&reader, stalest) = self.logs.iter().min_by_key(|(_, it)| it.moved_ms)?;
+        (is_new && self.logs.len() >= MOST_READERS && self.now_ms - stalest.moved_ms > DAY_MS)
+            .then_some(Hold::Release { reader })
+    }
+
     /// A log that `is_young` is kept whole, so that a new cluster's change feed can be read from its beginning.
     pub fn wanted(&self, is_young: bool) -> Wanted {
         let (now_ms, since_ms) = (self.now_ms, self.now_ms.saturating_sub(DAY_MS));
@@ -99,6 +107,21 @@ impl Holds {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn archives_that_were_never_released_give_way_to_a_backup_once_they_have_lapsed() {
+        let (mut holds, backup) =
+            (Holds::default(), Hold::Log { reader: 99, after: 50, is_continuous: false });
+        for reader in 0..MOST_READERS as u64 {
+            holds.apply(Hold::Log { reader, after: 1, is_continuous: true });
+        }
+        assert_eq!(holds.making_room_for(backup), None);
+        holds.tick(DAY_MS + 1);
+        for hold in holds.making_room_for(backup).into_iter().chain([backup]) {
+            holds.apply(hold);
+        }
+        assert_eq!((holds.wanted(false).after_index, holds.making_room_for(backup)), (50, None));
+    }
 
     #[test]
     fn holds_lapse_but_a_silent_archive_is_reported_until_it_is_released() {

@@ -1,10 +1,10 @@
 //! While one decision group is down or has halted, the archive gets the others' sales, and keeps its chain.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_archive::restore::{Instant, Point};
-use ledgerline_archive::{Archiver, Source};
+use ledgerline_archive::{Archiver, Progress, Source};
 use ledgerline_follow::Replicas;
 use ledgerline_model::{GroupId, NodeId, Outcome, Timestamp, Transaction, layout::Layout};
 use ledgerline_protocol::Response;
@@ -87,6 +87,40 @@ fn a_restore_lists_the_sales_that_were_made_while_a_group_was_down() -> Result<(
     script.tasks().kill_all();
     ensure!(script.finish_archive(&shelf)? == 1);
     restore_and_check(&script, &shelf, Instant::At(sales[10]), &mut Dice::new(1)).map(drop)
+}
+
+#[test]
+fn a_backup_takes_no_log_for_progress_once_it_waits_for_a_group_that_is_down() -> Result<()> {
+    let (mut script, shelf) = Script::with_two_archived_groups()?;
+    script.close_the_group();
+    let (topology, mut dice) = (script.setup.topology.clone(), Dice::new(1));
+    for _ in 0..100 {
+        let mut ids = std::iter::repeat_with(|| script.new_id(0));
+        let id = ids.find(|&it| topology.decision_group_of(it) == SELLING).expect(LOST_TRACK);
+        let value = String::from_iter((0..100_000).map(|_| dice.alphanumeric()));
+        let ops = vec![ops::put("block", "1", &value)];
+        let ask = script.history.add(Transaction { id, ops, basis: None });
+        script.decide(C0, ask)?;
+    }
+    let (world, archive) = (script.tasks().world.clone(), at_once(shelf.archive())?);
+    let told_bytes = Rc::new(Cell::new(0));
+    let told = told_bytes.clone();
+    script.tasks().spawn(async move {
+        let report = |it: Progress| {
+            if let Progress::Copied { bytes } = it {
+                told.update(|sum| sum + bytes);
+            }
+        };
+        let archiver =
+            Archiver::new(&world, &archive, false, &report).await.expect("nothing fails");
+        archiver.copy_logs_during(archiver.catch_up()).await;
+    });
+    script.run_for(ms(20_000));
+    let stored: usize = shelf.files.borrow().values().map(|it| it.len()).sum();
+    ensure!(stored > 9_000_000, LOST_TRACK);
+    // The first segment also has the last of the other group's log, if that was still to be had.
+    ensure!(told_bytes.get() < 6_000_000, "{} bytes passed for progress", told_bytes.get());
+    Ok(())
 }
 
 #[test]

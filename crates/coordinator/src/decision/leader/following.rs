@@ -122,7 +122,8 @@ impl DecisionLeader {
         }
         let groups = if is_idle { cx.shared.topology.decision_groups().len() as u32 } else { 1 };
         *quiet_until = cx.now + (PAUSE * groups / GROUPS_AT_FULL_PACE).clamp(PAUSE, LONGEST_PAUSE);
-        for hold in holds.drain(..) {
+        let with_room = |hold| cx.state.holds.making_room_for(hold).into_iter().chain([hold]);
+        for hold in holds.drain(..).flat_map(with_room) {
             self.proposals.push(&Record::Hold(hold), cost::VISIT);
         }
         if is_due {
