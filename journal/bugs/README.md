@@ -519,3 +519,11 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [urgent-flush-waits-for-a-resting-one](urgent-flush-waits-for-a-resting-one.md): An urgent flush waited for one that was resting
 - [archiver-never-catches-up-on-a-slow-link](archiver-never-catches-up-on-a-slow-link.md): An archiver that was behind never caught up on a slow link
 - [busy-backup-never-gives-up](busy-backup-never-gives-up.md): A backup never gave up while one decision group was down and another was busy
+- [two-archivers-silence-the-alert](two-archivers-silence-the-alert.md): Two stalled archivers silenced the alert
+- [copied-archive-loses-its-log](copied-archive-loses-its-log.md): A copy of an archive lost its log to the original's archiver
+- [failed-bases-fill-the-place-for-good](failed-bases-fill-the-place-for-good.md): Failed tries at a base kept a place full for good
+- [rekey-stalls-the-archiver](rekey-stalls-the-archiver.md): After new keys the archiver ran on, and archived nothing
+- [restore-chases-a-running-archiver](restore-chases-a-running-archiver.md): A restore never began beside a running archiver
+- [verify-calls-a-pruned-archive-broken](verify-calls-a-pruned-archive-broken.md): `verify` called an archive broken that was only being pruned
+- [failed-exports-use-up-the-pins](failed-exports-use-up-the-pins.md): Exports that failed on a full disk used up the pins
+- [home-without-members-is-called-reached](home-without-members-is-called-reached.md): `home` said that every group was led in a zone that had no replica

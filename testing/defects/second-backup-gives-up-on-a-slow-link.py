@@ -25,11 +25,15 @@ def check():
     with Local() as cluster, S3() as s3:
         for number in range(DATA_MB * 2):
             bodies = (base64.b64encode(os.urandom(100_000)).decode() for _ in range(4))
-            cluster.commit_for_sure([doc("put", "ann", key=f"{number}-{at}", body=it) for at, it in enumerate(bodies)])
+            cluster.commit_for_sure(
+                [doc("put", "ann", key=f"{number}-{at}", body=it) for at, it in enumerate(bodies)]
+            )
 
         def back_up(place):
             began = time.monotonic()
-            result = s3.command("backup", "--to", f"s3://vault/{place}", "--cluster", cluster.file, limit_s=600)
+            result = s3.command(
+                "backup", "--to", f"s3://vault/{place}", "--cluster", cluster.file, limit_s=600
+            )
             print(f"{place}, after {time.monotonic() - began:.0f} s: {last_line(result)}")
             return result.returncode == 0
 
@@ -37,7 +41,10 @@ def check():
         s3.mbit_s = MBIT_S
         has_ended = back_up("nightly")
         require(has_ended or back_up("control"), "the control failed")
-        return has_ended, f"at {MBIT_S} Mbit/s a second backup {'ends' if has_ended else 'gives up, though a first one ends'}"
+        return (
+            has_ended,
+            f"at {MBIT_S} Mbit/s a second backup {'ends' if has_ended else 'gives up, though a first one ends'}",
+        )
 
 
 run(check, limit_s=1000)

@@ -4,13 +4,14 @@
 //! by then, and so in any later checkpoint of that shard. All others are in the archive.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::RefCell, pin::pin, sync::Arc, time::Duration};
+use std::{cell::RefCell, io, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::select, stream};
 use ledgerline_coordinator::history;
 use ledgerline_follow::Lenders;
-use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology, layout::Layout};
+use ledgerline_model::layout::{ClusterVersion, Layout};
+use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, NodeId, Timestamp, Topology};
 use ledgerline_participant::restore::saved_places;
 use ledgerline_protocol::lending::{Borrow, Lent, LogCursor};
 use ledgerline_protocol::{FeedOffset, codec};
@@ -39,6 +40,13 @@ pub struct BaseTaker<'a, S, P> {
     inherited: BTreeMap<(GroupId, u64), u64>,
     /// The pieces that this base may rely on: those of the base before, and what earlier tries have left.
     intact: BTreeSet<String>,
+    /// Who has lent each group's files, to the base before or to this one. Another replica's would all be new.
+    lenders: RefCell<BTreeMap<GroupId, NodeId>>,
+}
+
+pub fn is_for_lack_of_room(error: &anyhow::Error) -> bool {
+    let mut kinds = error.chain().filter_map(|it| it.downcast_ref().map(io::Error::kind));
+    kinds.any(|it| matches!(it, io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
 }
 
 impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
@@ -70,7 +78,8 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
             report(Progress::Done(1));
         }
         let intact = &pieces & &checked.borrow();
-        Ok(Self { source, archive, report, reader, number, inherited, intact })
+        let lenders = earlier.map(|it| it.lenders).unwrap_or_default().into();
+        Ok(Self { source, archive, report, reader, number, inherited, intact, lenders })
     }
 
     /// `start` is the archive's last segment. The cluster had these `losses` before that.
@@ -132,10 +141,13 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         ensure!(!survey.contradicts(losses), "a loss was accepted or undone during the base");
         // A group that has been copied may be silent by now.
         let losses = survey.known.with(losses);
+        let mut lenders = self.lenders.take();
+        let is_noted = layout.versions.active >= ClusterVersion::NOTED_LENDERS;
+        lenders.retain(|&group, _| is_noted && parts.iter().any(|it| it.group == group));
         let (earliest, layout): (Timestamp, _) = (earliest.max(layout.version), layout.version);
         let Summary { number: segment, chain, .. } = *start;
         let number = self.number;
-        Ok(Base { number, unix_ms: 0, chain, segment, earliest, layout, parts, losses })
+        Ok(Base { number, unix_ms: 0, chain, segment, earliest, layout, parts, losses, lenders })
     }
 
     /// One request that fails is no reason to give up all that has been copied.
@@ -156,15 +168,20 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         least: u64,
         check: impl Fn(&Image) -> Result<()>,
     ) -> Result<Part> {
-        let (lenders, mut tries) = (Lenders::default(), 2 * group.members.len());
+        let last = self.lenders.borrow().get(&group.id).copied();
+        let lenders = last.map_or_else(Lenders::default, |it| Lenders::beginning_with(group, it));
+        let mut tries = 2 * group.members.len();
         loop {
             let result = self.copy_from(group, &lenders, least, &check).await;
             // The loan would lapse anyway.
             let ended = Borrow::Return { reader: self.reader };
             _ = self.source.borrow(lenders.current(group), group.id, ended).await;
+            self.lenders.borrow_mut().insert(group.id, lenders.current(group));
             tries -= 1;
             match result.map_err(|error| error.context(format!("copying {}", group.name))) {
-                Err(error) if tries > 0 => (self.report)(Progress::Setback(&error)),
+                Err(error) if tries > 0 && !is_for_lack_of_room(&error) => {
+                    (self.report)(Progress::Setback(&error))
+                }
                 result => return result.inspect(|_| (self.report)(Progress::Done(1))),
             }
             lenders.pass_over();

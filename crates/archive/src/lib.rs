@@ -32,11 +32,15 @@ use ledgerline_protocol::lending::Hold;
 
 pub use self::archiver::{Archiver, release};
 pub use self::audit::Limit;
-pub use self::files::{Archive, Identity, check_version};
+pub use self::files::{Archive, Identity, Whereabouts, check_version};
 pub use self::verify::Reach;
 
 /// Where an archive's files are. Each write is durable when it returns, and is all or nothing.
 pub trait Place {
+    /// `None` if nothing tells it from a copy.
+    fn whereabouts(&self) -> Result<Option<Whereabouts>> {
+        Ok(None)
+    }
     async fn get(&self, name: &str) -> Result<Option<Bytes>>;
     async fn has(&self, name: &str) -> Result<bool> {
         Ok(self.get(name).await?.is_some())

@@ -69,6 +69,20 @@ impl<P: Place> Archive<P> {
         Ok(count + drafts)
     }
 
+    /// Removes what failed tries at the next base have left. Another writer may be about to complete that base with those
+    /// very files. So its number is first used up, for a repeat of the newest base, which only one of the two can do.
+    /// Returns whether there were any.
+    pub(crate) async fn give_up_the_next_base(&self) -> Result<bool> {
+        let Some(newest) = self.newest_base_number().await? else { return Ok(false) };
+        let number = newest + 1;
+        let left = self.place.list(&format!("runs/{number:06}")).await?;
+        if !left.iter().any(|it| base_of_piece(it).is_some()) {
+            return Ok(false);
+        }
+        self.create_base(&Base { number, ..self.base(newest).await? }).await?;
+        self.prune(0).await.map(|_| true)
+    }
+
     /// Whether every instant from this date on is one that the base is early enough for.
     async fn begins_by(&self, base: &Base, unix_ms: u64, end: u64) -> Result<bool> {
         let catalog = RestoredCatalog::new(&base.catalog()?.state)?;

@@ -82,7 +82,14 @@ pub fn run(args: Args) -> Result<()> {
         };
         let token = cluster.keys().read_root_token().ok();
         let client = Client::new_as(topology.clone(), Credentials { token, ..Default::default() });
-        archive::keep_archive(client, &place, Schedule::default(), announce, until_stopped).await
+        archive::keep_archive(
+            client,
+            &place,
+            Schedule::default(),
+            announce,
+            (until_stopped, || false),
+        )
+        .await
     })
 }
 

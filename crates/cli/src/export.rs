@@ -133,7 +133,9 @@ impl Export {
     async fn run(self: Arc<Self>) -> Result<()> {
         let result = self.clone().write_all().await;
         let Progress { pin, rows, snapshot, .. } = self.progress().clone();
-        if self.file.is_none() || result.as_ref().err().is_none_or(is_final) {
+        // No later try could find a pin that is not noted.
+        let noted = self.file.as_ref().and_then(|it| it.progress());
+        if noted.is_none_or(|it| it.pin != pin) || result.as_ref().err().is_none_or(is_final) {
             self.client.unpin(&pin).await.ok();
         }
         let result = result.and_then(|()| self.file.iter().try_for_each(|file| file.discard()));

@@ -33,7 +33,15 @@ pub struct Args {
 pub fn run(Args { zones, cluster, timeout_s, .. }: Args) -> Result<()> {
     let homes = NewHomes { zones };
     crate::block_on(async {
-        let mut client = cluster.client()?.refreshed().await;
+        let mut client = cluster.client()?.try_refreshed().await.context("setting the homes")?;
+        let topology = client.topology();
+        homes.check(topology.layout())?;
+        ensure!(
+            homes.zones.is_empty()
+                || homeless(topology, &homes.zones).len() < topology.groups().len(),
+            "no group has a replica there, so the homes have not been changed. Replicas move to a new zone when you \
+             remove the hosts that have them"
+        );
         client.set_homes(&homes).await.context("setting the homes")?;
         if homes.zones.is_empty() {
             say!("There are no homes. Each group goes back to its first member.");
@@ -60,7 +68,7 @@ pub fn run(Args { zones, cluster, timeout_s, .. }: Args) -> Result<()> {
             );
             tokio::time::sleep(POLL).await;
         }
-        say!("Every group is led at home. The homes are {}.", homes.zones.join(", "));
+        say!("{} The homes are {}.", arrival(client.topology()), homes.zones.join(", "));
         Ok(())
     })
 }
@@ -75,10 +83,50 @@ fn not_at_home<'a>(topology: &'a Topology, status: &ClusterStatus) -> Vec<&'a st
     away.map(|group| &*group.name).collect()
 }
 
+/// The groups that have no member in any of these zones.
+fn homeless<'a>(topology: &'a Topology, zones: &[String]) -> Vec<&'a str> {
+    let is_there = |node| topology.node(node).zone.as_ref().is_some_and(|it| zones.contains(it));
+    let groups = topology.groups().iter().filter(|it| !it.members.into_iter().any(is_there));
+    groups.map(|it| &*it.name).collect()
+}
+
+/// What to say once no leader has anywhere better to go.
+fn arrival(topology: &Topology) -> String {
+    match &homeless(topology, &topology.layout().homes)[..] {
+        [] => "Every group is led at home.".into(),
+        groups => {
+            format!("NOT led at home, since they have no replica there: {}.", groups.join(", "))
+        }
+    }
+}
+
 pub fn summary(topology: &Topology, status: &ClusterStatus) -> Option<String> {
     let homes = Some(topology.layout().homes.join(", ")).filter(|it| !it.is_empty())?;
     Some(match &not_at_home(topology, status)[..] {
-        [] => format!("Homes: {homes}. Every group is led at home."),
+        [] => format!("Homes: {homes}. {}", arrival(topology)),
         away => format!("Homes: {homes}. NOT led at home: {}.", away.join(", ")),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_local::Wishes;
+
+    use super::*;
+
+    #[test]
+    fn a_group_with_no_replica_at_home_is_not_said_to_be_led_there() {
+        let hosts = ["a@east", "b@mid", "c@west", "d@south"].map(|it| it.parse().unwrap()).into();
+        let stores = vec!["seats:kv:4".parse().unwrap()];
+        let wishes = Wishes { hosts, stores, base_port: 7400, ..Wishes::default() };
+        let said = |homes: &[&str]| {
+            let mut file = wishes.plan("id").unwrap().file;
+            file.homes = homes.iter().map(|&it| it.into()).collect();
+            arrival(&Topology::new(file).unwrap())
+        };
+        assert!(
+            said(&["south"]).starts_with("NOT led at home, since they have no replica there: ")
+        );
+        assert_eq!(said(&["south", "west"]), "Every group is led at home.");
+    }
 }

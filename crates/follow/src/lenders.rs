@@ -78,12 +78,14 @@ async fn ask(
 
 impl Lenders {
     /// It begins with this node, if that is a member.
+    pub fn beginning_with(group: &Group, node: NodeId) -> Self {
+        let passed_over = group.members.iter().rev().position(|&it| it == node).unwrap_or(0).into();
+        Self { passed_over, ..Self::default() }
+    }
+
+    /// Likewise.
     pub fn for_the_feed(group: &Group, node: NodeId) -> Self {
-        Self {
-            passed_over: group.members.iter().rev().position(|&it| it == node).unwrap_or(0).into(),
-            waits_for_the_silent: true,
-            ..Self::default()
-        }
+        Self { waits_for_the_silent: true, ..Self::beginning_with(group, node) }
     }
 
     pub fn current(&self, group: &Group) -> NodeId {

@@ -37,6 +37,7 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
                 Ok(true) => Duration::ZERO,
                 Err(error) => {
                     (self.report)(Progress::Setback(&error));
+                    self.make_room_after(&error).await;
                     PERIOD
                 }
             };

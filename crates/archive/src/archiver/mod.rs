@@ -15,7 +15,7 @@ use ledgerline_model::layout::Layout;
 use ledgerline_model::{GroupId, GroupKind, Timestamp};
 use ledgerline_protocol::lending::Hold;
 
-use crate::base::BaseTaker;
+use crate::base::{BaseTaker, is_for_lack_of_room};
 use crate::files::{Archive, Base, Head, Summary};
 use crate::losses::Survey;
 use crate::{Place, Progress, Report, Source};
@@ -29,6 +29,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Between two tries at a base, each of which has every group take a checkpoint, and leaves its files.
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const LEAST_TRIES: usize = 3;
+/// Between two fresh starts at a base in a full place. It may not fit in any case.
+const FRESH_START_PERIOD: Duration = Duration::from_secs(3_600);
 /// Between two looks for a loss.
 const WATCH_PERIOD: Duration = Duration::from_secs(2);
 const OUTRUN: &str = "another base was quicker";
@@ -59,6 +61,8 @@ pub struct Archiver<'a, S, P> {
     audited: Cell<Option<((u64, usize), bool)>>,
     /// When it failed to take a base that it lacks, and the tail then. Its holds stay there, which raises the alert.
     standstill: RefCell<Option<(Duration, Summary)>>,
+    /// When it last gave up an unfinished base for its room.
+    fresh_start: Cell<Option<Duration>>,
 }
 
 fn catalog_index(summary: &Summary) -> u64 {
@@ -70,7 +74,7 @@ fn reader(archive: u64, is_continuous: bool) -> u64 {
     archive ^ u64::from(is_continuous)
 }
 
-/// As [`Archiver::release`], for the archive with this [id](crate::Identity::id), whose files may be gone.
+/// As [`Archiver::release`], for the archive with this [number](Archive::reader), whose files may be gone.
 pub async fn release(source: &impl Source, archive: u64, is_continuous: bool) -> Result<()> {
     let ((_, layout), reader) = (source.follow(Vec::new()).await?, reader(archive, is_continuous));
     let groups = layout.coordinator_groups().filter(|it| it.kind == GroupKind::Decision);
@@ -109,6 +113,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             looks: Cell::new(0),
             audited: Cell::new(None),
             standstill,
+            fresh_start: Cell::new(None),
         })
     }
 
@@ -158,6 +163,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
                 return Err(error);
             }
             (self.report)(Progress::Setback(&error));
+            self.make_room_after(&error).await;
             if self.is_continuous && self.lacks_a_base().await {
                 let since = self.standstill.take();
                 self.standstill.replace(since.or_else(|| Some((now, self.tail.borrow().clone()?))));
@@ -194,11 +200,23 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
 
     /// Tells the cluster to keep no more log for this archive, and not to miss it.
     pub async fn release(&self) -> Result<()> {
-        release(self.source, self.archive.identity.id, self.is_continuous).await
+        release(self.source, self.archive.reader, self.is_continuous).await
+    }
+
+    /// Each try at a base may have left other files, and together they can keep any from fitting.
+    async fn make_room_after(&self, error: &anyhow::Error) {
+        let now = self.source.now();
+        let is_due = self.fresh_start.get().is_none_or(|it| now.abs_diff(it) >= FRESH_START_PERIOD);
+        if is_due && is_for_lack_of_room(error) {
+            match self.archive.give_up_the_next_base().await {
+                Ok(has_freed) => self.fresh_start.set(has_freed.then_some(now)),
+                Err(error) => (self.report)(Progress::Setback(&error)),
+            }
+        }
     }
 
     fn reader(&self) -> u64 {
-        reader(self.archive.identity.id, self.is_continuous)
+        reader(self.archive.reader, self.is_continuous)
     }
 
     fn is_of_the_chain(&self, base: &Base) -> bool {

@@ -1,8 +1,10 @@
 //! What an archive's files hold, and how that is decoded.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use ledgerline_model::{GroupId, Timestamp, Topology, cluster::Retention};
+use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, cluster::Retention};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::lending::{LogCursor, Stretch};
 use ledgerline_replica::lending::image::Image;
@@ -27,6 +29,18 @@ pub struct Identity {
     pub retention: Retention,
     pub is_secure: bool,
 }
+
+/// A place that differs in both is another. One alone changes when a directory is renamed, mounted elsewhere, or put back.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub name: u64,
+    /// A directory's inode.
+    pub number: u64,
+}
+
+/// Follows the [`Identity`], except in early archives: where it was last written, and the number of its holds there.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Holder(pub Whereabouts, pub u64);
 
 /// The numbers that the next ones will get, unless a writer has yet to note its last.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -84,12 +98,16 @@ pub struct Base {
     /// Those that it follows.
     #[serde(skip)]
     pub losses: Losses,
+    /// Whose files each group's part has. Empty before cluster version 19.
+    #[serde(skip)]
+    pub lenders: BTreeMap<GroupId, NodeId>,
 }
 
 /// Any number of these follow a [`Base`].
 #[derive(Serialize, Deserialize)]
 pub(super) enum Tail {
     Losses(Losses),
+    Lenders(BTreeMap<GroupId, NodeId>),
 }
 
 /// One group's checkpoint.
@@ -109,14 +127,17 @@ pub struct StoredRun {
 }
 
 impl Identity {
-    pub(super) fn decode(content: &[u8]) -> Result<Self> {
+    pub(super) fn decode(content: &[u8]) -> Result<(Self, Option<Holder>)> {
         let (format, identity) = codec::decode_first::<u32>(content)?;
         ensure!(format == FORMAT, "identity: this build cannot read archives of format {format}");
-        Ok(codec::decode(identity)?)
+        let (identity, tail) = codec::decode_first(identity)?;
+        Ok((identity, codec::decode_each(tail).next().transpose()?))
     }
 
-    pub(super) fn sealed_as(&self, name: &str) -> Bytes {
-        seal(0, name, codec::encode(&(FORMAT, self)))
+    pub(super) fn sealed_as(&self, name: &str, holder: Option<Holder>) -> Bytes {
+        let mut content = codec::encode(&(FORMAT, self));
+        holder.iter().for_each(|it| codec::encode_into(it, &mut content));
+        seal(0, name, content)
     }
 }
 
@@ -164,8 +185,10 @@ impl Base {
     pub(super) fn decode(content: &[u8]) -> Result<Self, codec::Malformed> {
         let (mut base, tail) = codec::decode_first::<Self>(content)?;
         for part in codec::decode_each(tail) {
-            let Tail::Losses(losses) = part?;
-            base.losses = losses;
+            match part? {
+                Tail::Losses(losses) => base.losses = losses,
+                Tail::Lenders(lenders) => base.lenders = lenders,
+            }
         }
         Ok(base)
     }

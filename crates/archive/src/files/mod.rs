@@ -42,6 +42,11 @@ const SAMPLED_PIECES: usize = 4;
 pub struct Archive<P> {
     pub(crate) place: P,
     pub identity: Identity,
+    /// The cluster keeps the log for it under this number, which is its id unless it is a copy.
+    pub reader: u64,
+    /// That of the original, if this writer is the first to find it in another place.
+    pub copied_from: Option<u64>,
+    whereabouts: Option<Whereabouts>,
     /// The layouts of which it reads the copies.
     spurned_layouts: Vec<Timestamp>,
 }
@@ -64,21 +69,23 @@ impl<P: Place> Archive<P> {
                 let hint =
                     |it| anyhow!("{it}. A backup mends it, and a restore can do `--without` it");
                 let content = content.map_err(hint)?;
-                let is_same = Identity::decode(&content)?.id == Identity::decode(&copy)?.id;
+                let is_same = Identity::decode(&content)?.0.id == Identity::decode(&copy)?.0.id;
                 ensure!(is_same, "{name} or {other} is from another archive");
                 content
             }
             _ => content?,
         };
         let spurned_layouts = without.iter().filter_map(|it| layout_version(it)).collect();
-        Ok(Self { place, identity: Identity::decode(&content)?, spurned_layouts })
+        let (identity, holder) = Identity::decode(&content)?;
+        let (whereabouts, reader) = (holder.map(|it| it.0), holder.map_or(identity.id, |it| it.1));
+        Ok(Self { place, identity, reader, copied_from: None, whereabouts, spurned_layouts })
     }
 
     /// Opens the cluster's archive, or makes one with this identity if the place has none.
     /// It mends either copy of the identity from the other, and brings their settings up to date.
     pub async fn open_for(place: P, identity: Identity) -> Result<Self> {
         if place.get(IDENTITY).await?.is_none() && place.list("layouts").await?.is_empty() {
-            place.create(IDENTITY, identity.sealed_as(IDENTITY)).await?;
+            place.create(IDENTITY, identity.sealed_as(IDENTITY, None)).await?;
         }
         let mut broken = None;
         for name in IDENTITIES {
@@ -89,8 +96,17 @@ impl<P: Place> Archive<P> {
         let mut archive = Self::open(place, broken.as_slice()).await?;
         archive.check_cluster(&identity.cluster)?;
         archive.identity = Identity { id: archive.identity.id, ..identity };
+        let here = archive.place.whereabouts()?;
+        // The original's archiver would move a shared hold on, and the log would be dropped before this one had it.
+        if let Some((then, now)) = archive.whereabouts.zip(here)
+            && then.name != now.name
+            && then.number != now.number
+        {
+            archive.copied_from = Some(archive.reader);
+            archive.reader = xxh3_64_with_seed(&now.number.to_le_bytes(), archive.reader);
+        }
         for name in IDENTITIES {
-            let file = archive.identity.sealed_as(name);
+            let file = archive.identity.sealed_as(name, here.map(|it| Holder(it, archive.reader)));
             if archive.place.get(name).await?.is_none_or(|it| it != file) {
                 archive.place.put(name, file).await?;
             }
@@ -108,7 +124,7 @@ impl<P: Place> Archive<P> {
     pub(crate) async fn check_place(&self) -> Result<()> {
         for name in IDENTITIES {
             if let Some(content) = intact_identity(&self.place, name).await?
-                && Identity::decode(&content)?.id == self.identity.id
+                && Identity::decode(&content)?.0.id == self.identity.id
             {
                 return Ok(());
             }
@@ -116,7 +132,7 @@ impl<P: Place> Archive<P> {
         bail!(
             "the archive is no longer in its place, so nothing is archived. Put it back, or start the archiver \
              again for a new one, and end this one's alert with `ledgerline archive release --id {}`",
-            self.identity.id
+            self.reader
         )
     }
 
@@ -139,7 +155,12 @@ impl<P: Place> Archive<P> {
                 break;
             }
         }
-        while self.place.get(&segment_name(head.segments)).await?.is_some() {
+        // An archiver may add them faster than they can be counted one by one.
+        let mut bound = head.segments;
+        while self.place.has(&segment_name(bound)).await? {
+            bound += bound - head.segments + 1;
+        }
+        while head.segments < bound && self.place.has(&segment_name(head.segments)).await? {
             head.segments += 1;
         }
         Ok(Head { bases: head.bases.max(bases), ..head })
@@ -223,7 +244,11 @@ impl<P: Place> Archive<P> {
     }
 
     pub(crate) async fn create_base(&self, base: &Base) -> Result<bool> {
-        self.create(&base_name(base.number), &(base, Tail::Losses(base.losses.clone()))).await
+        let (name, losses) = (base_name(base.number), Tail::Losses(base.losses.clone()));
+        match base.lenders.is_empty() {
+            true => self.create(&name, &(base, losses)).await,
+            false => self.create(&name, &(base, losses, Tail::Lenders(base.lenders.clone()))).await,
+        }
     }
 
     pub(crate) async fn base_if_intact(&self, number: u64) -> Result<Option<Base>> {

@@ -19,11 +19,15 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 /// Between two parts of an answer that is still coming.
 const LONGEST_GAP: Duration = Duration::from_millis(400);
 
+const UNAUTHORIZED: u16 = 401;
+
 #[derive(Default)]
 pub struct Links {
     open: RefCell<BTreeMap<NodeId, Rc<Link>>>,
     /// The longest that an answer has lately taken to begin, and when that was.
     slowest: Cell<Option<(Duration, Instant)>>,
+    /// When a node last refused the token.
+    pub refused_at: Cell<Option<Instant>>,
 }
 
 struct Link {
@@ -83,6 +87,9 @@ impl Links {
                 Err(_) => bail!("no answer in time"),
             }
         };
+        if status.as_u16() == UNAUTHORIZED {
+            self.refused_at.set(Some(Instant::now()));
+        }
         if !status.is_success() {
             let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
             bail!("{}", problem["detail"].as_str().unwrap_or(status.as_str()));

@@ -137,26 +137,34 @@ pub fn run(Args { upkeep, to, cluster, schedule }: Args) -> Result<()> {
                     archive
                         .check_cluster(&name_of(client.topology().file()))
                         .context(to.to_string())?;
-                    id = Some(archive.identity.id);
+                    id = Some(archive.reader);
                 }
                 release(&Nodes::new(client), id.expect("the parser demands one"), true).await
             }
             None => {
                 let (cluster, to) = cluster.zip(to).expect("the parser demands them");
                 let ready = || say!("ready: archiving to {to}");
-                keep_archive(cluster.client()?, &to, schedule, ready, told_to_stop()?).await
+                let (client, stop) = (cluster.client()?, told_to_stop()?);
+                let access = |it: &ClusterFile| {
+                    (it.nodes.clone(), it.security.clone().map(|it| it.root_token))
+                };
+                let first = access(client.topology().file());
+                let is_outdated = || cluster.load().is_ok_and(|it| access(it.file()) != first);
+                keep_archive(client, &to, schedule, ready, (stop, is_outdated)).await
             }
         }
     })
 }
 
 /// Archives until `stop` ends. It calls `ready` once the archive can be restored up to the present.
+/// It fails once it is shut out, and only a new start can read other keys or addresses. `is_outdated` says whether the
+/// cluster file has others by now.
 pub async fn keep_archive(
     client: Client,
     to: &Address,
     Schedule { base_every, keep }: Schedule,
     ready: impl FnOnce(),
-    stop: impl Future<Output = ()>,
+    (stop, is_outdated): (impl Future<Output = ()>, impl Fn() -> bool),
 ) -> Result<()> {
     let ((nodes, archive), narrator) = (connect(client, to).await?, Narrator::new());
     let report = |progress: Progress| narrator.tell(progress);
@@ -192,7 +200,11 @@ pub async fn keep_archive(
         }
         anyhow::Ok(through)
     };
-    match archiver.copy_logs_during(until_stopped).await {
+    let ending = tokio::select! {
+        ending = archiver.copy_logs_during(until_stopped) => ending,
+        error = nodes.until_shut_out(is_outdated) => return Err(error),
+    };
+    match ending {
         Ok(through) => note!("The archive's log has every commit up to {through}"),
         Err(_) => note!("warning: the archive may lack the last commits"),
     }
@@ -228,7 +240,14 @@ async fn connect(client: Client, to: &Address) -> Result<(Nodes, Archive<Objects
         is_secure: file.security.is_some(),
     };
     let archive = async { Archive::open_for(to.make()?, identity).await };
-    Ok((nodes, archive.await.with_context(|| to.to_string())?))
+    let archive = archive.await.with_context(|| to.to_string())?;
+    if let Some(original) = archive.copied_from {
+        note!(
+            "This archive was copied from another place, and the cluster now keeps the log for each. If the \
+             other has ended, end its alert with `ledgerline archive release --id {original}`"
+        );
+    }
+    Ok((nodes, archive))
 }
 
 /// Two restores into one file are two clusters, and an archive can have the history of only one.

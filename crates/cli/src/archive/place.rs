@@ -1,12 +1,14 @@
 //! Where an archive is: in a directory, or in S3.
 
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::sync::Arc;
-use std::{fmt, fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf, str::FromStr};
+use std::{fmt, fs::DirBuilder, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use ledgerline_archive::{Archive, Place};
+use ledgerline_archive::{Archive, Place, Whereabouts};
+use ledgerline_model::partition_hash;
 use object_store::{Error, GetResult, ObjectStore, ObjectStoreExt, PutMode};
 use object_store::{local::LocalFileSystem, path::Path, prefix::PrefixStore};
 use tokio::{task::spawn_blocking, time::timeout};
@@ -101,6 +103,15 @@ impl Objects {
 }
 
 impl Place for Objects {
+    fn whereabouts(&self) -> Result<Option<Whereabouts>> {
+        let name = partition_hash(&self.address.to_string());
+        let number = match &self.address {
+            Address::Directory(root) => root.metadata()?.ino(),
+            Address::S3 { .. } => name,
+        };
+        Ok(Some(Whereabouts { name, number }))
+    }
+
     async fn get(&self, name: &str) -> Result<Option<Bytes>> {
         let content = match self.address {
             Address::Directory(_) => self.reads.get(&name.into()).and_then(GetResult::bytes).await,
@@ -113,6 +124,11 @@ impl Place for Objects {
     }
 
     async fn has(&self, name: &str) -> Result<bool> {
+        // A file that was cut short may have no first byte.
+        if let Address::Directory(root) = &self.address {
+            let path = root.join(name);
+            return Ok(spawn_blocking(move || path.try_exists()).await??);
+        }
         match self.reads.get_range(&name.into(), 0..1).await {
             Err(Error::NotFound { .. }) => Ok(false),
             found => Ok(found.map(|_| true)?),
@@ -150,6 +166,34 @@ impl Place for Objects {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_copy_of_an_archive_has_holds_of_its_own_and_one_that_is_renamed_keeps_them() {
+        let dir = tempfile::tempdir().unwrap();
+        let [first, copy, renamed] = ["first", "copy", "renamed"].map(|it| dir.path().join(it));
+        let reader_of = async |path: &PathBuf| {
+            let (id, cluster, retention) = (7, "shop".into(), Default::default());
+            let identity =
+                ledgerline_archive::Identity { id, cluster, retention, is_secure: false };
+            let address = Address::Directory(path.clone());
+            let reader = Archive::open_for(address.make().unwrap(), identity).await.unwrap().reader;
+            assert_eq!(address.open(&[]).await.unwrap().reader, reader);
+            reader
+        };
+        assert_eq!(reader_of(&first).await, 7);
+        assert!(
+            std::process::Command::new("cp")
+                .arg("-r")
+                .args([&first, &copy])
+                .status()
+                .unwrap()
+                .success()
+        );
+        let of_the_copy = reader_of(&copy).await;
+        std::fs::rename(&first, &renamed).unwrap();
+        assert!(of_the_copy != 7 && reader_of(&copy).await == of_the_copy);
+        assert_eq!(reader_of(&renamed).await, 7);
+    }
 
     #[tokio::test]
     async fn a_directory_stays_the_same_though_the_link_that_named_it_is_moved() {

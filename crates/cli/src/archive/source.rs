@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use futures_util::{TryFutureExt, future::select_ok};
 use ledgerline_archive::Source;
@@ -14,12 +14,15 @@ use ledgerline_model::{GroupId, NodeId, Timestamp, layout::Layout};
 use ledgerline_protocol::codec;
 use ledgerline_protocol::lending::{Addressed, Borrow, Followed, Hold, Lent};
 use serde::Serialize;
+use tokio::time::Instant;
 
 use super::links::Links;
 
 /// For a node's silence about what it knows at once, and about what may need its disk.
 const SHORT: Duration = Duration::from_secs(1);
 const LONG: Duration = Duration::from_secs(6);
+/// No coordinator has taken a hold for so long before an archiver thinks of ending.
+const SHUT_OUT: Duration = Duration::from_secs(10);
 
 pub struct Nodes {
     client: RefCell<Client>,
@@ -27,12 +30,33 @@ pub struct Nodes {
     links: Links,
     /// The place of the one that answered last.
     coordinator: Cell<usize>,
+    /// Since when none has taken a hold, though they were asked.
+    failing_since: Cell<Option<Instant>>,
 }
 
 impl Nodes {
     pub fn new(client: Client) -> Self {
         let layout = Arc::new(client.topology().layout().clone()).into();
-        Self { client: client.into(), layout, links: Links::default(), coordinator: 0.into() }
+        let (links, coordinator, failing_since) = Default::default();
+        Self { client: client.into(), layout, links, coordinator, failing_since }
+    }
+
+    /// Ends once no coordinator can be used, and either the token is refused or the cluster file `is_outdated`.
+    pub async fn until_shut_out(&self, is_outdated: impl Fn() -> bool) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(SHORT).await;
+            if self.failing_since.get().is_none_or(|it| it.elapsed() < SHUT_OUT) {
+                continue;
+            } else if self.links.refused_at.get().is_some_and(|it| it.elapsed() < LONG) {
+                return anyhow!(
+                    "the cluster no longer takes this token. Start again with the new root token"
+                );
+            } else if is_outdated() {
+                return anyhow!(
+                    "no coordinator answers, and the cluster file has new keys or addresses. Start again with that"
+                );
+            }
+        }
     }
 
     async fn post(
@@ -59,11 +83,18 @@ impl Nodes {
             )
         };
         // Neighbours tend to fall silent together, and a hold may be sent many times.
+        let asked_at = Instant::now();
         let (at, answer) = match ask(self.coordinator.get(), SHORT).await {
             Ok(answer) => answer,
-            Err(_) => select_ok((0..coordinators.len()).map(|at| ask(at, LONG))).await?.0,
+            Err(_) => {
+                select_ok((0..coordinators.len()).map(|at| ask(at, LONG)))
+                    .await
+                    .inspect_err(|_| self.failing_since.update(|it| it.or(Some(asked_at))))?
+                    .0
+            }
         };
         self.coordinator.set(at);
+        self.failing_since.set(None);
         let followed: Followed = serde_json::from_slice(&answer)?;
         if followed.layout > client.topology().version() {
             // A base that went by an earlier one would lack a store.

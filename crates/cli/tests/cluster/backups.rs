@@ -17,7 +17,7 @@ use crate::harness::*;
 use crate::sales::{Load, Record, audit, checkout, traces};
 
 /// It is killed when it is dropped.
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {
@@ -41,7 +41,7 @@ pub fn outcome(command: &mut Command) -> Result<String, String> {
     if output.status.success() { Ok(out) } else { Err(error) }
 }
 
-fn archiver(cluster: &Cluster, place: &Path) -> Running {
+pub fn archiver(cluster: &Cluster, place: &Path) -> Running {
     let mut command = ledgerline("archive --cluster {} --to {}", &[&cluster.cluster_file(), place]);
     let mut archiver = Running(command.stdout(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(archiver.0.stdout.take().unwrap()).lines();

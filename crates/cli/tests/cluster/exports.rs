@@ -161,3 +161,15 @@ async fn an_export_to_a_file_goes_on_after_a_kill_or_begins_again_if_its_snapsho
     cluster.run(&words).unwrap();
     assert!(file.exists() && unfinished.join("mine").exists());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_that_cannot_note_its_pin_releases_it() {
+    let cluster = Cluster::small().await;
+    let to = cluster.dir().join("seats.jsonl");
+    // No note can be written while this is in the way.
+    fs::create_dir_all(cluster.dir().join("seats.jsonl.unfinished-export/progress.new")).unwrap();
+    for _ in 0..64 {
+        cluster.run(&["export", "seats", "--to", to.to_str().unwrap()]).unwrap_err();
+    }
+    cluster.client.pin("audit", PATIENCE, None).await.unwrap();
+}

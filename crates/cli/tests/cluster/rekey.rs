@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command};
 
-use crate::harness::BINARY;
+use crate::harness::{BINARY, Cluster, eventually};
 
 #[test]
 fn an_edited_layout_is_refused_and_edited_addresses_are_not() {
@@ -31,4 +31,16 @@ fn an_edited_layout_is_refused_and_edited_addresses_are_not() {
         fs::write(&file, text.replace("\"c:", "\"d:")).unwrap();
         assert_eq!(run("rekey --cluster cluster.toml"), "");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archiver_that_new_keys_have_shut_out_ends_so_that_it_can_be_restarted() {
+    let cluster = Cluster::secure().await;
+    let mut archiver = crate::backups::archiver(&cluster, &cluster.dir().join("archive"));
+    cluster.kill_all();
+    fs::rename(cluster.keys().0, cluster.dir().join("old-keys")).unwrap();
+    cluster.run(&["rekey"]).unwrap();
+    cluster.start_all().unwrap();
+    let status = eventually("its end", async || archiver.0.try_wait().unwrap()).await;
+    assert_eq!(status.code(), Some(1));
 }

@@ -89,6 +89,13 @@ impl Holds {
         logs.chain((self.feed_ms >= Some(since_ms)).then_some(Hold::Feed)).collect()
     }
 
+    /// The reader's present hold, if this one would take it back to an earlier index.
+    pub fn taken_back_by(&self, hold: Hold) -> Option<Hold> {
+        let Hold::Log { reader, after, is_continuous } = hold else { return None };
+        let later = self.logs.get(&reader).filter(|it| it.after > after)?;
+        Some(Hold::Log { reader, after: later.after, is_continuous })
+    }
+
     pub fn has_reader_of(&self, hold: Hold) -> bool {
         matches!(hold, Hold::Log { reader, .. } if self.logs.contains_key(&reader))
     }

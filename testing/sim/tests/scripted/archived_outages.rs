@@ -94,7 +94,7 @@ fn a_backup_takes_no_log_for_progress_once_it_waits_for_a_group_that_is_down() -
     let (mut script, shelf) = Script::with_two_archived_groups()?;
     script.close_the_group();
     let (topology, mut dice) = (script.setup.topology.clone(), Dice::new(1));
-    for _ in 0..100 {
+    for _ in 0..160 {
         let mut ids = std::iter::repeat_with(|| script.new_id(0));
         let id = ids.find(|&it| topology.decision_group_of(it) == SELLING).expect(LOST_TRACK);
         let value = String::from_iter((0..100_000).map(|_| dice.alphanumeric()));
@@ -117,7 +117,7 @@ fn a_backup_takes_no_log_for_progress_once_it_waits_for_a_group_that_is_down() -
     });
     script.run_for(ms(20_000));
     let stored: usize = shelf.files.borrow().values().map(|it| it.len()).sum();
-    ensure!(stored > 9_000_000, LOST_TRACK);
+    ensure!(stored > 9_000_000, "{LOST_TRACK}: {stored} bytes");
     // The first segment also has the last of the other group's log, if that was still to be had.
     ensure!(told_bytes.get() < 6_000_000, "{} bytes passed for progress", told_bytes.get());
     Ok(())

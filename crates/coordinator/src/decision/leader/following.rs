@@ -5,7 +5,7 @@
 //!
 //! A release is logged with a watermark. So every later leader can tell a hold that is older, and must not undo it.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::{Term, Timestamp, Topology};
 use ledgerline_protocol::lending::{Follow, Hold};
@@ -40,6 +40,9 @@ pub struct Following {
     asks_at: Moment,
     /// No release that any leader has answered is later.
     released: Timestamp,
+    /// The latest holds that were taken back. Two archivers of one place may have stopped at different indexes, and to
+    /// go to and fro between those would pass for progress.
+    taken_back: VecDeque<Hold>,
 }
 
 impl Following {
@@ -55,7 +58,7 @@ impl Following {
 
 impl DecisionLeader {
     pub(super) fn handle_follow(&mut self, caller: Caller, follow: Follow, cx: &mut Context) {
-        let (Following { holds, callers, through, released, .. }, hold) =
+        let (Following { holds, callers, through, released, taken_back, .. }, hold) =
             (&mut self.following, follow.hold);
         *through = follow.through.max(*through);
         // An earlier hold of the same reader may be on its way to the log.
@@ -66,11 +69,16 @@ impl DecisionLeader {
         {
             return cx.shared.respond(caller, Response::Unavailable(Unavailable::TimedOut));
         }
+        let later = cx.state.holds.taken_back_by(hold);
+        let is_a_return =
+            later.is_none() && cx.state.holds.has_reader_of(hold) && taken_back.contains(&hold);
         if is_release(hold) {
             *released = follow.through.max(*released);
-        } else if latest.is_none() && !cx.state.holds.would_change(hold) {
+        } else if latest.is_none() && (!cx.state.holds.would_change(hold) || is_a_return) {
             return answer(caller, follow, cx);
         }
+        taken_back.extend(later.filter(|it| !taken_back.contains(it)));
+        taken_back.drain(..taken_back.len().saturating_sub(MOST_HOLDS));
         let is_new = latest != Some(hold);
         if callers.len() >= MOST_CALLERS || is_new && holds.len() >= MOST_HOLDS {
             return cx.shared.respond(caller, Response::Unavailable(Unavailable::Overloaded));
