@@ -42,6 +42,6 @@ We had concluded that they must go, since to keep both would leave a full disk n
 
 A replica that still has unmarked runs now keeps its damaged table until an operator removes it. So does one with no run that has lost its identity.
 
-**Where it ends.** On a disk without that room, such files [still go](stray-files-are-still-deleted.md). So does a stranger's log that lies among the replica's own damaged files. Files that are brought in while a repair is under way are looked at only by the next start.
+**Where it ends.** On a disk without that room, such files [still go](stray-files-are-still-deleted.md). Files that are brought in while a repair is under way are looked at only by the next start.
 
 **Tests.** `directories::files_that_are_not_known_to_be_a_replicas_own_stay_when_it_has_caught_up`, three in the simulator's `deletions`, five unit tests in `crates/storage`, `test_a_restored_replicas_runs_are_marked_as_its_own`, and `testing/defects/unnamed-directory-is-deleted.py`.

@@ -10,17 +10,17 @@
 //! The first nodes' disks are not the only evidence. Every replica may since have moved to other nodes,
 //! so nothing is formed while any node is silent, or is missing from the operator's cluster file.
 //! All of those files may be from before the other nodes were added. So a mark is left beside the operator's,
-//! and a node refuses if some node that its own lacks has called it.
+//! and a node refuses if some node that its own lacks has called it. Failing both, only the file's age tells.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use ledgerline_client::Client;
 use ledgerline_local::{note, say};
 use ledgerline_model::status::{NodeStatus, ReplicaStatus, Standing};
-use ledgerline_model::{Group, Membership, NodeId, Term, Topology};
+use ledgerline_model::{Date, Group, Membership, NodeId, Term, Topology, TxnId};
 
 use crate::{cluster::ClusterArg, survey::survey};
 
@@ -28,6 +28,8 @@ use crate::{cluster::ClusterArg, survey::survey};
 const ELECTION_PATIENCE: Duration = Duration::from_secs(15);
 /// A cluster that runs calls its first coordinator at least once a second.
 const CALLS_COME_WITHIN: Duration = Duration::from_millis(1_500);
+/// An install script that is run later than this after `init` is more likely to be a rerun than the first.
+const FORMED_WITHIN: Duration = Duration::from_secs(7 * 24 * 3_600);
 
 /// Form a new cluster's groups. Every node must be running, spares too. Safe to repeat if it was cut short
 #[derive(clap::Args)]
@@ -37,6 +39,9 @@ pub struct Args {
     /// Succeed, doing nothing, if the cluster has been formed already
     #[arg(long)]
     if_new: bool,
+    /// Form it although the cluster file was made over a week ago. If it has served before, its seats are sold again
+    #[arg(long)]
+    never_formed: bool,
     /// For `dev`, which has just made the file: no earlier cluster can call
     #[arg(long, hide = true)]
     file_is_new: bool,
@@ -113,6 +118,13 @@ pub fn run(args: Args) -> Result<()> {
              it is gone for good, remove that mark to begin again with nothing"
         );
         if !args.file_is_new {
+            let is_begun = disks.iter().flatten().any(|&it| it != Disk::Empty);
+            ensure!(
+                is_begun || args.never_formed || !is_stale(id),
+                "nothing has been formed, because this cluster file was made over a week ago, and its cluster \
+                 may have served since. Its data may be on hosts that were added, and are down. Only if it \
+                 has never been formed, or all of its data is gone for good, add --never-formed"
+            );
             tokio::time::sleep(CALLS_COME_WITHIN).await;
         }
         for seat in 0..Membership::MOST {
@@ -124,6 +136,12 @@ pub fn run(args: Args) -> Result<()> {
         say!("Formed {} groups.", unused.len());
         Ok(())
     })
+}
+
+/// `init` dates the cluster's id.
+fn is_stale(id: &str) -> bool {
+    let oldest = Date::from(SystemTime::now() - FORMED_WITHIN);
+    id.parse().is_ok_and(|id: TxnId| id.unix_ms() < oldest.0)
 }
 
 /// Fails unless every node to which a replica could have moved has said that it has none.

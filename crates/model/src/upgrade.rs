@@ -92,6 +92,8 @@ impl ClusterVersion {
     pub const PAST_BALANCES_AND_TIMER_SCANS: Self = Self(18);
     /// Shards say what is in a branch's way, leaders say where an abort happened, and coordinators show their notes.
     pub const EXPLANATIONS: Self = Self(18);
+    /// Every build that can open a cluster which began at this version puts its seat's mark on each run.
+    pub const MARKED_RUNS: Self = Self(18);
     /// A removal may list its nodes. It is enough that the coordinators have such a build.
     pub const NAMED_REMOVALS: Self = Self(19);
     /// An archive's base says which replicas it was copied from.

@@ -2,8 +2,9 @@
 
 use std::{fs, process::Command};
 
-use ledgerline_model::Topology;
+use ledgerline_local::{LocalCluster, Shape};
 use ledgerline_model::cluster::ClusterFile;
+use ledgerline_model::{Topology, TxnId};
 
 use crate::growing::{Added, new_host};
 use crate::harness::*;
@@ -63,6 +64,23 @@ async fn bootstrap_forms_no_twin_of_a_cluster_that_calls_or_has_left_its_mark() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nor_of_a_secure_one() {
     forms_no_twin(Cluster::secure().await, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_from_a_file_that_is_over_a_week_old_without_the_operators_word() {
+    let dir = tempfile::tempdir().unwrap();
+    let prepare =
+        || LocalCluster::prepare(BINARY.as_ref(), Some(dir.path()), &Shape::Small).unwrap();
+    let mut file = prepare().topology().file().clone();
+    file.id = TxnId::generate_at(TxnId::generate().unix_ms() - 8 * 24 * 3_600_000).to_string();
+    fs::write(dir.path().join("cluster.toml"), file.to_toml()).unwrap();
+    let cluster = prepare();
+    cluster.start_all().unwrap();
+    let has_started = |it: String| it.contains("12 of 12");
+    until("the nodes to start", async || cluster.run(&["status"]).is_ok_and(has_started)).await;
+    let refusal = cluster.run(&["bootstrap", "--if-new"]).unwrap_err().to_string();
+    assert!(refusal.contains("over a week ago"), "{refusal}");
+    assert!(cluster.run(&["bootstrap", "--never-formed"]).unwrap().starts_with("Formed "));
 }
 
 // Known issue: first-hosts-form-a-twin

@@ -58,6 +58,7 @@ impl Replica {
         let is_filled = matches!(group.kind, GroupKind::Decision);
         let spec = SegmentSpec { bytes: tuning.segment_bytes, is_filled };
         let mark = Mark::of_seat(topology.fingerprint(), &group.name, me.0);
+        let mark = mark.in_a_cluster_since(topology.file().first_version);
         let mut found = recover(&disk, &owner, mark, &tuning, spec, &mut rng)?;
         if found.tenures.of(me) < group.tenure(me.0).since {
             // Inherited files have the former holder's, which the first messages would give out as this tenure's.

@@ -1,5 +1,6 @@
 //! A run's number says whose it is, so that no replica takes another's for its own waste.
 
+use ledgerline_model::layout::ClusterVersion;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Table;
@@ -11,12 +12,22 @@ const NAMES_EACH: u64 = 1_000_000_000_000;
 
 /// The leading digits of a replica's run numbers. The runs of earlier builds have none.
 #[derive(Clone, Copy)]
-pub struct Mark(u64);
+pub struct Mark {
+    digits: u64,
+    /// Such a build may have written to the directory.
+    may_lack_it: bool,
+}
 
 impl Mark {
     /// It goes by the seat and not the node, since a successor may inherit the files.
     pub fn of_seat(cluster: u64, group: &str, member: usize) -> Self {
-        Self(1 + xxh3_64(format!("{cluster} {group} {member}").as_bytes()) % MARKS)
+        let digits = 1 + xxh3_64(format!("{cluster} {group} {member}").as_bytes()) % MARKS;
+        Self { digits, may_lack_it: true }
+    }
+
+    /// In a cluster that no earlier build has run, a run without a mark is another's.
+    pub fn in_a_cluster_since(self, first: ClusterVersion) -> Self {
+        Self { may_lack_it: first < ClusterVersion::MARKED_RUNS, ..self }
     }
 
     /// Whether a file of this name is another replica's run.
@@ -32,11 +43,11 @@ impl Mark {
     /// The number that a restore gives this replica's copy of an unmarked run.
     pub fn put_on(self, name: u64) -> u64 {
         assert!(name < NAMES_EACH, "a restore numbers its runs from 0");
-        self.0 * NAMES_EACH + name
+        self.digits * NAMES_EACH + name
     }
 
     fn may_own(self, name: u64) -> bool {
-        [0, self.0].contains(&(name / NAMES_EACH))
+        name / NAMES_EACH == self.digits || self.may_lack_it && name < NAMES_EACH
     }
 }
 
@@ -45,7 +56,7 @@ impl Table {
     pub fn marked(mut self, mark: Mark) -> std::io::Result<Self> {
         let found = numbered(&*self.disk, "run-")?.into_iter().filter(|&it| mark.may_own(it));
         let after_each = found.chain(self.run_names()).map(|it| it + 1);
-        self.next_name = after_each.fold(mark.0 * NAMES_EACH, u64::max);
+        self.next_name = after_each.fold(mark.digits * NAMES_EACH, u64::max);
         Ok(self)
     }
 }

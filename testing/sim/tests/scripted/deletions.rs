@@ -1,10 +1,11 @@
 //! Files that a replica still deletes, though they may turn out to be the last of something.
 
+use ledgerline_model::layout::ClusterVersion;
 use ledgerline_sim::cluster::platter::{Directory, Edit};
-use ledgerline_sim::ms;
+use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::room::{put, with_small_files};
-use crate::{C0, LOST_TRACK, ORDERS, SEATS};
+use crate::room::{put, small_files_in, with_small_files};
+use crate::{C0, LOST_TRACK, ORDERS, SEATS, Script};
 
 // Known issue: repair-deletes-last-good-copy
 #[test]
@@ -32,16 +33,34 @@ fn a_run_of_an_earlier_build_stays_too() {
     stays_in_another_replicas_directory(|_| "run-3".into(), false);
 }
 
-// Known issue: stray-files-are-still-deleted
 #[test]
-#[should_panic(expected = "another replica's run is gone")]
 fn a_run_of_an_earlier_build_stays_on_a_short_disk() {
     stays_in_another_replicas_directory(|_| "run-3".into(), true);
 }
 
+fn of_an_earlier_build() -> Script {
+    small_files_in(Setup::steady(Shape::default()).with_first_version(ClusterVersion::OLDEST))
+}
+
+#[test]
+fn it_stays_in_a_cluster_that_such_a_build_has_run_if_the_disk_has_room() {
+    stays_in(of_an_earlier_build(), |_| "run-3".into(), false);
+}
+
+// Known issue: stray-files-are-still-deleted
+#[test]
+#[should_panic(expected = "another replica's run is gone")]
+fn it_stays_there_on_a_short_disk_too() {
+    stays_in(of_an_earlier_build(), |_| "run-3".into(), true);
+}
+
 fn stays_in_another_replicas_directory(named: fn(String) -> String, is_short: bool) {
+    stays_in(with_small_files(), named, is_short);
+}
+
+fn stays_in(mut script: Script, named: fn(String) -> String, is_short: bool) {
     const LARGE_BYTES: usize = 8 << 20;
-    let (mut script, node) = (with_small_files(), ORDERS[1]);
+    let node = ORDERS[1];
     (0..5).for_each(|key| script.commit(C0, put(key, 0)).unwrap());
     script.run_for(ms(500));
     let mut files = script.seats_directory(SEATS[0]).files.into_iter();
@@ -82,9 +101,7 @@ fn a_peers_files_that_were_set_aside_stay_though_its_own_leftovers_go() -> anyho
     Ok(())
 }
 
-// Known issue: stray-files-are-still-deleted
 #[test]
-#[should_panic(expected = "another replica's log is gone")]
 fn a_strangers_log_among_a_replicas_own_damaged_files_stays() {
     let (mut script, node) = (with_small_files(), SEATS[1]);
     (0..5).for_each(|key| script.commit(C0, put(key, 0)).unwrap());
