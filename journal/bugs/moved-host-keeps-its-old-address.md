@@ -11,6 +11,7 @@ After `host add NEW`, healing put a second replica of a shard on it.
 
 - `host remove` resolves the name once, prints the nodes, and sends their names. It refuses a name under which it has no node, and one on which its file and the cluster disagree, as when the operator's own file is the old one.
 - Every node's hello already says where it listens. Coordinators now use that for placing replicas, for `/v1/status`, and to refuse a removal by a host's name that could mean other nodes.
+- `host add NEW` sent the moved spares again, and took the leader's refusal to mean that another copy of the file had given out their names. It now leaves them out. This was found by reading.
 - A store node may lie. So its word can make a host its store's own, and never opens one to another store.
 
 | dropped | why |

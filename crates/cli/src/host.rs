@@ -8,6 +8,7 @@ mod remove;
 use std::{collections::BTreeMap, fs};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use ledgerline_client::Client;
 use ledgerline_local::{Host, note, say};
 use ledgerline_model::cluster::{ClusterFile, NodeEntry};
@@ -70,7 +71,9 @@ impl Add {
         // The catalog answers this, so nothing is written for a cluster that could not take the change.
         client.tokens().await.context("the cluster has not been changed by this run")?;
         let spares = loop {
-            let joined = self.join(&self.cluster.client()?.refreshed().await, root.as_ref()).await;
+            let current =
+                self.cluster.client()?.try_refreshed().await.context("fetching the layout")?;
+            let joined = self.join(&current, root.as_ref()).await;
             if joined.is_ok() || !self.give_up_taken_names().await? {
                 break joined?;
             }
@@ -87,7 +90,7 @@ impl Add {
         // The file's addresses would override the layout's, and hide the difference.
         let others = Topology::new(without_spares(listed.file(), is_here))?;
         let client = Client::new_as(others.into(), self.cluster.credentials(&listed)?);
-        let client = client.refreshed().await;
+        let client = client.try_refreshed().await.context("fetching the layout")?;
         let is_taken = |own: &NodeEntry| {
             let is_rival = |it: &NodeRecord| it.name == own.name && it.entry() != *own;
             is_here(own) && client.topology().layout().nodes.iter().any(is_rival)
@@ -124,6 +127,23 @@ impl Add {
         root.context("only the root token can add a host").map(Some)
     }
 
+    /// The nodes that say that they are on this host, and that some coordinator's file has on another. It would take
+    /// them for rivals of their own names.
+    async fn moved_here(&self, client: &Client) -> Result<Vec<String>> {
+        let (topology, status) = (client.topology(), client.status().await?);
+        let mut here = status.nodes.into_iter().filter(|it| it.host == self.host.name).peekable();
+        if here.peek().is_none() {
+            return Ok(Vec::new());
+        }
+        let layouts =
+            topology.coordinators().iter().map(async |&it| client.node(it).layout().await);
+        let layouts = join_all(layouts).await.into_iter().flatten();
+        let listed = Vec::from_iter(layouts.flat_map(|it| it.nodes).map(|it| it.entry()));
+        let has_moved =
+            |name: &String| listed.iter().any(|it| it.name == *name && it.host() != self.host.name);
+        Ok(here.map(|it| it.name).filter(has_moved).collect())
+    }
+
     /// Returns all the nodes that the host has been given.
     async fn join(&self, client: &Client, root: Option<&Token>) -> Result<Vec<NodeEntry>> {
         let (topology, keys) = (client.topology(), Keys::beside(self.cluster.path()));
@@ -133,6 +153,7 @@ impl Add {
             "the cluster's hosts have zones, so write this one as {}@ZONE",
             self.host.name
         );
+        let moved = self.moved_here(client).await?;
         let (mut file, mut new, mut parts) = (with_every_node(topology), Vec::new(), Vec::new());
         for (pool, count) in self.wanted(topology) {
             let is_here = |node: &&NodeEntry| {
@@ -182,10 +203,12 @@ impl Add {
             replace(&keys.nodes_authority(), &security.authority)?;
         }
         save(&file, self.cluster.path())?;
-        for (pool, host) in &parts {
+        for (pool, mut host) in parts.clone() {
+            host.spares.retain(|it| !moved.contains(&it.name));
             crate::store::explain(match pool {
-                Pool::Coordinators => client.add_coordinators(host).await,
-                _ => client.add_host(host).await,
+                _ if host.spares.is_empty() => Ok(()),
+                Pool::Coordinators => client.add_coordinators(&host).await,
+                _ => client.add_host(&host).await,
             })?;
         }
         Ok(parts.into_iter().flat_map(|(_, host)| host.spares).collect())

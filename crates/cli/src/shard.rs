@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ledgerline_client::Client;
 use ledgerline_local::{note, say};
 use ledgerline_model::Topology;
@@ -64,7 +64,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let old = OldShards { shards, cancel };
     crate::block_on(async {
-        let client = cluster.client()?.refreshed().await;
+        let client = cluster.client()?.try_refreshed().await.context("fetching the layout")?;
         explain(client.replace_shards(&old).await)?;
         if cancel {
             say!("No change to {} is under way.", old.shards.join(" and "));

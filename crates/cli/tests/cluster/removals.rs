@@ -27,6 +27,8 @@ async fn a_machine_that_has_moved_is_removed_by_its_new_address_and_never_by_its
         assert!(!node.layout().await.unwrap().to_json().contains(&new));
     }
 
+    let told = cluster.run(&["host", "add", &new, "--spares", "3"]).unwrap();
+    assert!(told.contains(": spare-0 spare-1 spare-2\n"), "{told}");
     let by_address = OldHost { host: old.clone(), cancel: false };
     let refusal = cluster.client.remove_host(&by_address).await.unwrap_err().to_string();
     assert!(refusal.contains(&format!("spare-0 is at {old} by one")), "{refusal}");
@@ -36,9 +38,9 @@ async fn a_machine_that_has_moved_is_removed_by_its_new_address_and_never_by_its
         assert!(refusal.as_ref().unwrap_err().contains(why), "{refusal:?}");
     }
     let topology = cluster.client.refreshed().await.topology().clone();
-    assert!(topology.spares().filter(|&it| !topology.is_leaving(it)).count() == 2);
+    assert!(topology.spares().filter(|&it| !topology.is_leaving(it)).count() == 3);
     let told = eventually("a removal", async || cluster.run(&["host", "remove", &new]).ok()).await;
-    assert!(told.ends_with("again: spare-0 spare-1\n"), "{told}");
+    assert!(told.ends_with("again: spare-0 spare-1 spare-2\n"), "{told}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
