@@ -54,3 +54,9 @@ Those machines were 800 times too slow, with turns and replays that were not in 
 
 A read that a busy shard turned away was told that a part of the cluster was "behind or away". So was a commit that found a shard's lane full, and any call that found a gateway's share for its group taken.
 They are now told `CONGESTED` if that shard has just answered, or if the gateway knows of a leader that has missed no question. A client of an earlier release takes that for a timeout, and resends as it did.
+
+## Claims are charged twice
+
+A reader noticed that a claim takes credit for its pick and again for its bound branch, while only the vote earns any. So a hot block might stay throttled below its capacity.
+In the simulator, 800 claims a second for 32 seats of one block went to a shard that was slowed 32 times, for eight seconds. It sold 292 to 378 a second.
+With credit for the pick too, it sold 313 to 365, and the longest call of each later second was 0.8 to 1.7 s, where three seconds had had about 50 ms. That was one run each. The rule stays as it is.
