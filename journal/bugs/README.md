@@ -527,3 +527,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [verify-calls-a-pruned-archive-broken](verify-calls-a-pruned-archive-broken.md): `verify` called an archive broken that was only being pruned
 - [failed-exports-use-up-the-pins](failed-exports-use-up-the-pins.md): Exports that failed on a full disk used up the pins
 - [home-without-members-is-called-reached](home-without-members-is-called-reached.md): `home` said that every group was led in a zone that had no replica
+- [admin-token-cannot-split-a-shard](admin-token-cannot-split-a-shard.md): An administrator's token could no longer split a shard
+- [moved-hosts-address-cannot-be-used-again](moved-hosts-address-cannot-be-used-again.md): A new machine could not have the address that another had left

@@ -21,8 +21,8 @@ The commands repeat it. Until an upgrade is finished, only copies that reach the
 | A new timestamp after an election | The order could then act under both leaders, on either side of a cancellation. |
 | Remembering callers alone | A leader that returns has forgotten them, and an only copy can be late too. |
 
-**A request that is held up before any coordinator** was a new order when it arrived. From cluster version 19 the commands and the Rust client make a read first, and send its snapshot as `began`, as [for pins](clients-late-copy-drops-a-pin.md).
-The coordinator passes that on in place of its own timestamp, so the leader's rules are unchanged. It covers removals, splits, merges and the limit on old disks, and costs each a round trip. The test is `a_removal_that_arrives_after_its_cancellation_does_nothing`.
+**A request that is held up before any coordinator** was a new order when it arrived. From cluster version 19 the commands and the Rust client fetch a timestamp first, and send it as `began`, as [for pins](clients-late-copy-drops-a-pin.md).
+The coordinator passes that on in place of its own timestamp, so the leader's rules are unchanged. It covers removals, splits, merges and the limit on old disks, and costs each a round trip. The test is `a_removal_that_arrives_after_its_cancellation_does_nothing`. A first version [made a read for it](admin-token-cannot-split-a-shard.md).
 
 **What remains.** A call over HTTP without `began` has nothing by which to tell its age. One that waits at a coordinator [tells its age](interrupted-removal-outlasts-its-cancel.md).
 A change of the layout that reaches a leader in its first 3 s does not expire within them, since a removal must wait for the census. Any cancellation is queued behind it.

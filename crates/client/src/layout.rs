@@ -8,11 +8,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use http::Method;
-use ledgerline_model::Topology;
 use ledgerline_model::layout::{ClusterVersion, MoreGroups, OldDisks, Unconfirmed};
 use ledgerline_model::layout::{Layout, NewHomes, NewHost, NewStore, OldHost, OldShards, Versions};
+use ledgerline_model::{NodeId, Timestamp, Topology};
 use ledgerline_proto::pb::{self, ledgerline_client::LedgerlineClient};
-use serde::{Serialize, de::DeserializeOwned, de::IgnoredAny};
+use serde::{Deserialize, Serialize, de::DeserializeOwned, de::IgnoredAny};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::dial::{self, Credentials, Dialler};
@@ -163,6 +163,16 @@ impl Client {
         self.order(path, body).await.map(|IgnoredAny| ())
     }
 
+    /// A read would give one too, but an administrator may not be allowed any.
+    async fn fresh_timestamp(&self, node: NodeId) -> Result<Timestamp, Error> {
+        #[derive(Deserialize)]
+        struct Fresh {
+            timestamp: Timestamp,
+        }
+        let ask = self.http::<Fresh>(node, Method::GET, "/v1/timestamps?at=now", String::new());
+        Ok(dial::first_answer(vec![ask], self.timeout).await?.timestamp)
+    }
+
     /// A try that ends without an outcome is followed by another, but no two are ever under way.
     async fn order<T: DeserializeOwned>(&self, path: &str, body: String) -> Result<T, Error> {
         let deadline = Instant::now() + self.timeout;
@@ -171,7 +181,7 @@ impl Client {
         let try_once = || async {
             let node = self.coordinator_for_a_change().await?;
             let path = match is_dated {
-                true => format!("{path}?began={}", self.read(Vec::new()).await?.snapshot),
+                true => format!("{path}?began={}", self.fresh_timestamp(node).await?),
                 false => path.into(),
             };
             let only_try = vec![self.http(node, Method::POST, &path, body.clone())];

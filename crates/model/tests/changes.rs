@@ -276,6 +276,17 @@ fn no_replica_goes_to_the_machine_to_which_another_has_moved() {
 }
 
 #[test]
+fn another_machine_can_have_the_address_that_one_has_left_in_any_zone() {
+    let listed = cluster("a@east b@mid c@west d@east");
+    let spares = vec![NodeEntry { name: "new".into(), ..node(3, "d@west") }];
+    let add = |topology| {
+        change(topology, Change::AddHost(NewHost { spares: spares.clone(), authority: None }), 0)
+    };
+    let moved = listed.with_address(NodeId(3), "z:9").unwrap();
+    assert!(add(&listed).is_err() && add(&moved).is_ok());
+}
+
+#[test]
 fn a_moved_nodes_word_claims_a_host_for_its_store_and_opens_none() {
     let could_heal = |homes, node, host: &str| {
         let topology = Topology::new(two_stores(homes)).unwrap();

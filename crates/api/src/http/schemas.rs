@@ -93,7 +93,7 @@ pub struct Timeout {
 #[derive(IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Began {
-    /// The snapshot of a read that was made for this call. The call then does nothing if it arrives after one that takes it back.
+    /// What `/v1/timestamps?at=now` gave for this call. The call then does nothing if it arrives after one that takes it back.
     began: Option<Timestamp>,
 }
 

@@ -106,3 +106,11 @@ async fn a_split_that_is_held_up_is_shown_and_can_be_cancelled_or_waited_for_aga
     refuses("shard split seats-0 --cancel", "too late to cancel");
     assert_eq!(text(&cluster.get(seats().get("block", "1")).await), Some("ann"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_administrator_who_may_read_nothing_can_split_a_shard() {
+    let cluster = Cluster::launch(Default::default(), |it| it.with_spares(6)?.secure()).await;
+    let token = cluster.run(&["token", "create", "--app", "operator", "admin"]).unwrap();
+    let split = || cluster.run(&["shard", "split", "seats-0", "--token", token.trim()]);
+    until("a split", async || split().is_ok()).await;
+}

@@ -8,7 +8,7 @@ use super::{
     Layout, NodeRecord, OldDisks, OldHost, OldShards, Pool, SLOTS, StoreRecord, Versions,
     spares::Spares,
 };
-use crate::cluster::{NodeEntry, check_addresses};
+use crate::cluster::{NodeEntry, check_addresses, host_in};
 use crate::{GroupId, Invalid, NodeId, StoreKind, Topology};
 
 /// The most nodes that one change adds.
@@ -106,16 +106,25 @@ impl NewHost {
         }
         for (index, spare) in self.spares.iter().enumerate() {
             if layout.nodes.iter().all(|node| node.entry() != *spare) {
-                check_newcomer(spare, layout).map_err(|bad| bad.within("spares", index))?;
+                check_newcomer(spare, layout, topology)
+                    .map_err(|bad| bad.within("spares", index))?;
                 layout.push_node(spare.clone(), pool)?;
             }
         }
-        check_addresses(&Vec::from_iter(layout.nodes.iter().map(NodeRecord::entry)))?;
+        check_addresses(&Vec::from_iter(in_place(layout, topology).map(NodeRecord::entry)))?;
         self.add_authority(layout, topology)
     }
 }
 
-fn check_newcomer(spare: &NodeEntry, layout: &Layout) -> Result<(), Invalid> {
+/// Without the nodes that have left their listed hosts, whose addresses another machine may take.
+fn in_place<'a>(layout: &'a Layout, topology: &Topology) -> impl Iterator<Item = &'a NodeRecord> {
+    layout
+        .nodes
+        .iter()
+        .filter(|it| !topology.has_node(it.id) || topology.machine_of(it.id) == host_in(&it.peer))
+}
+
+fn check_newcomer(spare: &NodeEntry, layout: &Layout, topology: &Topology) -> Result<(), Invalid> {
     check_name("name", &spare.name)?;
     // Certificates cannot tell names apart by case alone.
     if layout.nodes.iter().any(|node| node.name.eq_ignore_ascii_case(&spare.name)) {
@@ -131,7 +140,7 @@ fn check_newcomer(spare: &NodeEntry, layout: &Layout) -> Result<(), Invalid> {
         }
     }
     let has_zones = layout.nodes.iter().any(|node| node.zone.is_some());
-    let neighbour = layout.nodes.iter().find(|node| node.entry().host() == spare.host());
+    let neighbour = in_place(layout, topology).find(|node| node.entry().host() == spare.host());
     let problem = match (&spare.zone, neighbour.and_then(|node| node.zone.as_ref())) {
         (None, _) if has_zones => "must be given, because the cluster's hosts have zones".into(),
         (Some(given), Some(zone)) if given != zone => format!("the host is in zone {zone}"),
