@@ -19,6 +19,6 @@
 
 Reading fewer groups at once was dropped: groups that are down would take the places of those that have commits to save.
 
-**Tests.** `distant_backups` in `crates/cli`, and the scripts [for the archiver](../../testing/defects/archiver-never-catches-up-on-a-slow-link.py) and [for the second backup](../../testing/defects/second-backup-gives-up-on-a-slow-link.py).
+**Tests.** `distant_backups` and `a_long_download_is_no_stall_until_something_fails` in `crates/cli`, and the scripts [for the archiver](../../testing/defects/archiver-never-catches-up-on-a-slow-link.py) and [for the second backup](../../testing/defects/second-backup-gives-up-on-a-slow-link.py).
 
 **Cost.** For ten seconds after a slow answer, a node that falls silent is noticed up to four seconds later.

@@ -114,3 +114,22 @@ impl Drop for Narrator {
         self.bar.get_mut().finish_and_clear();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_long_download_is_no_stall_until_something_fails() {
+        let narrator = Narrator::new();
+        let has_stalled = || narrator.stalled_for(Duration::ZERO).now_or_never().is_some();
+        note_download(LARGE_BYTES);
+        assert!(has_stalled());
+        note_download(LARGE_BYTES + 1);
+        assert!(!has_stalled());
+        narrator.tell(Progress::Setback(&anyhow!("it has failed")));
+        assert!(has_stalled());
+    }
+}
