@@ -7,6 +7,7 @@ import subprocess
 import time
 
 from harness import BINARY, PATIENCE, ROOT, running, seats, tool
+from known_issues import StillBroken, known_issue
 from saved.cluster import FALSE_WALL_CLOCK
 
 
@@ -29,6 +30,25 @@ def test_pruning_goes_by_the_clusters_dates(cluster, client, tmp_path):
     for before, bases in [(date, 2), ("2999-01-01T00:00:00Z", 1)]:
         run("archive", "prune", place, "--before", before)
         assert len(list((place / "bases").iterdir())) == bases
+
+
+@known_issue("revocations-grow-an-archive")
+def test_pruning_frees_what_revoked_tokens_have_added(secure_cluster, tmp_path):
+    def run(*words):
+        env = secure_cluster.env
+        return subprocess.run([BINARY, *words], env=env, capture_output=True, text=True, check=True)
+
+    place, counts = tmp_path / "archive", []
+    for _ in range(4):
+        id = run("token", "create", "--app", "shop", "read:seats").stderr.split()[-1].rstrip(":")
+        run("token", "revoke", id)
+        run("backup", "--to", place)
+        run("archive", "prune", place, "--before", "2999-01-01T00:00:00Z")
+        assert len(list((place / "bases").iterdir())) == 1
+        counts.append(len(list((place / "layouts").iterdir())))
+    # One base may need the layouts from before and after a revocation.
+    if counts[-1] > counts[0] + 2:
+        raise StillBroken(f"with one base left each time, it has {counts} files of layouts")
 
 
 def test_a_backup_needs_no_hard_links(cluster, tmp_path):

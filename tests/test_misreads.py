@@ -2,11 +2,15 @@
 
 import json
 import subprocess
+from contextlib import suppress
+from functools import partial
 
 import httpx
 import pytest
 
 from harness import BINARY, PATIENCE, orders, payments, seats
+from known_issues import StillBroken, known_issue
+from ledgerline import Rejected
 
 ORDER = {"card": {"ref": "x"}, "total": 7}
 MISTAKES = {
@@ -101,3 +105,22 @@ def test_a_cursor_of_another_part_of_a_store_is_rejected(cluster, client):
     cursor = page(1)["results"][0]["next"]
     assert page(1, cursor)["results"][0]["items"]
     assert page(0, cursor)["field"] == "reads[0].after"
+
+
+@known_issue("commit-on-a-wrong-question")
+@pytest.mark.parametrize("field", ["reads[0].where", "reads[0].account"])
+def test_no_transaction_commits_on_the_empty_page_of_a_mistake(client, field):
+    def charge_unless_found(txn, scan):
+        if not txn.read(scan).items:
+            txn.write(payments.transfer("ann", "gala", 7))
+
+    accounts = payments.open("ann", overdraft=True), payments.open("gala")
+    client.commit(orders.put("ann", "1", ORDER), *accounts, payments.transfer("ann", "gala", 7))
+    for right in orders.scan("ann", where={"card": {"ref": "x"}}), payments.entries("ann"):
+        client.transact(partial(charge_unless_found, scan=right))
+    assert client.read(payments.balance("gala")) == 7
+
+    with suppress(Rejected):
+        client.transact(partial(charge_unless_found, scan=MISTAKES[field]))
+    if client.read(payments.balance("gala")) != 7:
+        raise StillBroken("she has been charged twice")

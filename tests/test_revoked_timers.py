@@ -10,6 +10,7 @@ import httpx
 import pytest
 
 from harness import BINARY, PATIENCE, dev, eventually, orders, seats
+from known_issues import StillBroken, known_issue
 from ledgerline import Client, new_id
 
 WRITES = ("write:seats", "write:orders")
@@ -178,3 +179,21 @@ def test_a_replay_does_not_set_a_thiefs_timer_again(tmp_path):
         thiefs, honest = (run(new, "send", "-", input=body) for body in bodies)
         assert thiefs.returncode == 1 and "stolen_token" in thiefs.stderr
         assert ids["stolen"] in lines[0] and honest.returncode == 0
+
+
+@known_issue("replay-resends-a-thiefs-commits")
+def test_a_replay_holds_back_a_thiefs_other_commits_too(tmp_path):
+    place = str(tmp_path / "archive")
+    with dev(tmp_path / "old", "--secure", "--archive", place) as old:
+        ca_file, (id, secret) = old.directory / "keys/ca.crt", created(old)
+        with Client(old.urls, token=secret, ca_file=ca_file, timeout=PATIENCE) as thief:
+            instant = thief.commit(seats.put("gala", "1", "free")).timestamp
+            thief.commit(seats.put("gala", "1", "eve"))
+        run(old, "token", "revoke", "--stolen", id, check=True)
+        run(old, "backup", "--to", place, check=True)
+    with dev(tmp_path / "new", "--secure", "--restore-from", place, "--at", instant) as new:
+        (line,) = (new.directory / "undone.jsonl").read_text().splitlines()
+        sent = run(new, "send", "-", input='{"ops":' + line[line.index("[") :])
+        if sent.returncode == 0:
+            raise StillBroken("the thief has the seat again")
+        assert "stolen_token" in sent.stderr

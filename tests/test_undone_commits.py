@@ -9,6 +9,7 @@ from contextlib import contextmanager
 import pytest
 
 from harness import BINARY, PATIENCE, dev, eventually, orders, payments, seats
+from known_issues import StillBroken, known_issue
 from ledgerline import ABSENT, Client, Equals, Version
 
 
@@ -258,3 +259,33 @@ def test_whoever_sends_a_postponed_timer_is_told_of_it(cluster, client, tmp_path
     with restored_to(instant, cluster, tmp_path) as (_, lines, send):
         assert [send(it) for it in lines[:2]] == [0, 0]
     assert re.findall(r"warning: the timer (\S+)", capfd.readouterr().err) == ["seats/carts/ended"]
+
+
+@known_issue("replay-sells-anothers-seat")
+def test_a_buyer_whose_hold_is_aborted_does_not_pay_for_anothers_seat(cluster, client, tmp_path):
+    hold = seats.put("gala", "1", "held", if_=ABSENT)
+    client.commit(hold)
+    instant = back_up(cluster, tmp_path)
+    client.commit(seats.delete("gala", "1"))
+    client.commit(hold)
+    client.commit(seats.put("gala", "1", "bob", if_=Equals("held")))
+
+    with restored_to(instant, cluster, tmp_path) as (restored, (_, holding, paying), send):
+        assert send(holding) == 3
+        send(paying)
+        if restored.read(seats.get("gala", "1")).value == "bob":
+            raise StillBroken("he has the seat that the first buyer holds")
+
+
+@known_issue("replay-sells-anothers-seat")
+def test_a_cart_whose_payment_is_left_out_lapses_in_its_own_time(cluster, client, tmp_path):
+    instant = back_up(cluster, tmp_path)
+    lapse = seats.set_timer("gala", "1", seats.delete("gala", "1"), seconds=900)
+    client.commit(seats.put("gala", "1", "held"), lapse)
+    client.commit(seats.cancel_timer("gala", "1"), seats.put("gala", "1", "bob"))
+
+    with restored_to(instant, cluster, tmp_path) as (restored, (cart, _), send):
+        assert send(cart) == 0
+        left = restored.read(seats.timer("gala", "1")).due.timestamp() - time.time()
+        if left > 3_600:
+            raise StillBroken(f"a cart of 15 minutes keeps its seat for {left // 86_400} days")

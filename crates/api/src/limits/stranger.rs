@@ -358,6 +358,16 @@ mod tests {
         assert_eq!(burst("shop").standing.inflow.waiting_frames(), 15_000);
     }
 
+    // Known issue: two-tokens-take-every-frame-slot
+    #[test]
+    #[should_panic(expected = "two tokens have left a third no room for its burst")]
+    fn nor_can_two_tokens() {
+        let (_, burst) = bursts();
+        let _hoards = ["hoarder", "another"].map(|token| [(); 20].map(|()| burst(token)));
+        let waiting = burst("shop").standing.inflow.waiting_frames();
+        assert!(waiting == 15_000, "two tokens have left a third no room for its burst: {waiting}");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn slots_have_a_deadline_but_only_while_they_are_short() {
         let (shared, burst) = bursts();

@@ -162,4 +162,18 @@ mod tests {
             [128, 64, 2]
         );
     }
+
+    // Known issue: ballast-does-not-shrink
+    #[test]
+    #[should_panic(expected = "the value logs are gone, and their ballast stays")]
+    fn the_ballast_for_value_logs_goes_with_them() {
+        let mut ballast = Ballast::default();
+        let mut tend = |whole_runs_bytes| {
+            let needs = Needs { least_bytes: START_BYTES, whole_runs_bytes, ..Needs::default() };
+            ballast.tend(&room(1_000), &needs)
+        };
+        tend(None);
+        assert_eq!(tend(Some(32 << 20)), [Change::Lay(MERGE_BALLAST, 64 << 20)]);
+        assert!(!tend(None).is_empty(), "the value logs are gone, and their ballast stays");
+    }
 }

@@ -9,8 +9,8 @@ use ledgerline_model::layout::Layout;
 use ledgerline_model::{GroupId, NodeId, Timestamp, Topology};
 use ledgerline_protocol::lending::{Borrow, Hold, Lent};
 use ledgerline_protocol::{DateQuestion, Request, Response};
-use ledgerline_sim::readers::{World, at_once};
-use ledgerline_sim::{ms, unix_ms};
+use ledgerline_sim::readers::{Shelf, World, at_once};
+use ledgerline_sim::{Setup, Shape, ms, unix_ms};
 
 use crate::{LOST_TRACK, Script};
 
@@ -20,6 +20,28 @@ impl Script {
             Response::Dates(dates) => Ok(dates[0]),
             other => bail!("{other:?}"),
         }
+    }
+
+    /// Returns a sale that is archived as usual, and one from ten seconds after the last mark that the archive has.
+    fn archive_a_sale_without_its_date(
+        &mut self,
+        shelf: &Shelf,
+        tells_the_date: bool,
+    ) -> Result<[Timestamp; 2]> {
+        let early = self.sale_of("1")?;
+        self.run_for(ms(3_000));
+        self.archive_to(shelf)?;
+        let source = WithoutTheCatalog { world: self.tasks().world.clone(), tells_the_date };
+        let archive = at_once(shelf.archive())?;
+        self.tasks().spawn(async move {
+            let archiver = Archiver::new(&source, &archive, true, &|_| ());
+            archiver.await.expect("nothing fails").copy_logs_during(std::future::pending()).await
+        });
+        self.run_for(ms(10_000));
+        let late = self.sale_of("2")?;
+        self.run_for(ms(2_000));
+        self.tasks().kill_all();
+        Ok([early, late])
     }
 }
 
@@ -59,19 +81,7 @@ impl Source for WithoutTheCatalog {
 fn commits_whose_seconds_the_archive_lacks_have_no_date() -> Result<()> {
     for tells_the_date in [false, true] {
         let (mut script, shelf) = Script::with_a_shelf();
-        let early = script.sale_of("1")?;
-        script.run_for(ms(3_000));
-        script.archive_to(&shelf)?;
-        let source = WithoutTheCatalog { world: script.tasks().world.clone(), tells_the_date };
-        let archive = at_once(shelf.archive())?;
-        script.tasks().spawn(async move {
-            let archiver = Archiver::new(&source, &archive, true, &|_| ());
-            archiver.await.expect("nothing fails").copy_logs_during(std::future::pending()).await
-        });
-        script.run_for(ms(10_000));
-        let late = script.sale_of("2")?;
-        script.run_for(ms(2_000));
-        script.tasks().kill_all();
+        let [early, late] = script.archive_a_sale_without_its_date(&shelf, tells_the_date)?;
         let mut new = script.restored_from(&shelf, Instant::Latest, 1)?;
         let (was, is) = (script.date_of(late)?, new.date_of(late)?);
         ensure!(is.is_none(), "{was:?} became {is:?}");
@@ -84,6 +94,23 @@ fn commits_whose_seconds_the_archive_lacks_have_no_date() -> Result<()> {
         ensure!(new.date_of(next)? > was, "new sales have no date");
     }
     Ok(())
+}
+
+// Known issue: old-segments-are-dated-early
+#[test]
+#[should_panic(expected = "the restore has dated the sale early")]
+fn nor_have_they_if_they_were_archived_before_the_upgrade_was_finished() {
+    let setup = Setup::steady(Shape::default()).with_obsolete_version(17);
+    let mut script = Script::with(setup);
+    let shelf = Shelf::new(script.tasks().world.clone());
+    let [_, late] = script.archive_a_sale_without_its_date(&shelf, true).unwrap();
+    let mut new = script.restored_from(&shelf, Instant::Latest, 1).unwrap();
+    let was = script.date_of(late).unwrap().expect(LOST_TRACK);
+    let is = new.date_of(late).unwrap();
+    assert!(
+        is.is_none_or(|it| it >= was),
+        "the restore has dated the sale early: {is:?} for {was}"
+    );
 }
 
 /// The archiver is killed in the sale's own second, so no later mark shows that its date is settled.

@@ -722,3 +722,19 @@ fn a_coordinator_that_never_hears_of_the_upgrade_misses_the_five_seconds() -> Re
     script.lose_held();
     script.finish()
 }
+
+// Known issue: claim-misses-an-abort
+#[test]
+#[should_panic(expected = "the best seats are free, and it gets Ok(\"5 6\")")]
+fn a_claim_gets_the_seats_of_an_abort_that_the_shard_has_not_heard_of() {
+    let mut script = Script::with_two_decision_groups().with_seats("1 2 5 6").unwrap();
+    script.hold(|(from, _), it| it.carries_a_finish() && from == C2);
+    let rival = script.ask_in(C2, vec![buy("1"), bad_payment()], 1_000);
+    assert!(script.told(rival).unwrap().is_err(), "{LOST_TRACK}");
+    assert!(script.shard_stats(SEATS[0]).is_some_and(|it| it.holders == 1), "{LOST_TRACK}");
+    let call = script.ask_in(C0, vec![claim(2)], 30);
+    script.release();
+    script.run_for(ms(50));
+    let told = script.told(call).unwrap();
+    assert!(told == got("1 2"), "the best seats are free, and it gets {told:?}");
+}

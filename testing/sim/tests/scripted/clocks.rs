@@ -311,3 +311,31 @@ fn a_coordinator_can_date_an_id_after_a_restart_with_one_away_and_one_clock_wron
         script.finish()
     })
 }
+
+/// Without the restart, this is `nobody_is_locked_out_though_all_the_clocks_and_ids_jump_ahead_for_many_periods`.
+// Known issue: fast-clocks-pass-for-an-outage
+#[test]
+#[should_panic(expected = "a new id gets Some(Rejected(IdExpired))")]
+fn nobody_is_locked_out_though_all_restart_under_clocks_and_ids_that_are_ahead() {
+    let mut script = Script::forgetful(2);
+    script.run_for(ms(1_000));
+    let set_clocks = |script: &mut Script, ahead_ms| {
+        for node in [C0, C1, C2] {
+            script.cluster.host(node).clocks.jump_ms = ahead_ms;
+        }
+    };
+    [C0, C1, C2].into_iter().for_each(|node| script.cluster.crash(node));
+    set_clocks(&mut script, 2 * HOUR_MS);
+    script.start_all_for(2_000);
+    for _ in 0..100 {
+        let ask = dated(&mut script, 2 * HOUR_MS);
+        script.decide(C2, ask).unwrap();
+        script.run_for(ms(100));
+    }
+    set_clocks(&mut script, 0);
+    script.run_for(PROMISE);
+    let id = script.new_id(0);
+    let told = script.call(C0, Ask::Resolve(id), PROMISE);
+    let has_an_outcome = matches!(told, Some(Response::Decided(_)));
+    assert!(has_an_outcome, "the clocks are right again, and a new id gets {told:?}");
+}

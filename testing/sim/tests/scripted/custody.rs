@@ -300,3 +300,19 @@ fn a_copier_holds_up_no_log_that_the_holders_full_disk_needs_cut() -> Result<()>
     ensure!(left < kept / 3, "{left} bytes of {kept} are left");
     Ok(())
 }
+
+/// Its disk has room again long before the holder's is lost.
+// Known issue: forgiven-copy-costs-the-feed
+#[test]
+#[should_panic(expected = "one lost disk has cost the readers sales: the archive has 2 chains")]
+fn sales_that_a_copier_acknowledged_outlast_one_disk_though_its_own_was_92_percent_full() {
+    let mut story = Story::new(3).unwrap();
+    story.sell_during_a_copy().unwrap();
+    story.fill_disk(story.copiers[0], 92);
+    story.script.run_for(ms(2_000));
+    story.sell(100).unwrap();
+    story.script.cluster.host(story.copiers[0]).drive.state().foreign_bytes = 0;
+    story.script.run_for(ms(15_000));
+    story.lose_the_holders_disks().unwrap();
+    story.check_the_readers().expect("one lost disk has cost the readers sales");
+}

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId, Op, layout::Stage};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms, probes};
 
-use crate::{C0, C2, Script};
+use crate::{C0, C1, C2, LOST_TRACK, Script};
 
 const PARENT: GroupId = GroupId(2);
 const HEIRS: [GroupId; 2] = [GroupId(3), GroupId(4)];
@@ -121,4 +121,33 @@ fn the_heirs_keep_their_copies_if_new_ones_are_needless_or_impossible() -> Resul
         ensure!(!script.cluster.topology.group(HEIRS[0]).is_retired, "it has begun again");
     }
     Ok(())
+}
+
+/// Each shard still has two replicas of three. The test above ends this split, by starting the machine.
+// Known issue: change-waits-for-a-dead-machine
+#[test]
+#[should_panic(expected = "it is still not so that the parents are retired")]
+fn a_split_ends_though_no_spare_is_left_for_new_heirs() {
+    let mut script = Script::wide_and_ready_to_split(6, 6).unwrap();
+    script.ask_to_replace(&[PARENT], false);
+    script.await_stage("it is copying", |it| it == Stage::Copying).unwrap();
+    script.cut_power_and_lose_a_machine_of(HEIRS[0], false);
+    script.ends_the_change_of(PARENT).unwrap();
+}
+
+// Known issue: change-waits-for-a-dead-machine
+#[test]
+#[should_panic(expected = "the growth keeps the shard from being split")]
+fn a_shard_is_split_though_a_coordinator_dies_as_a_growth_begins() {
+    let splits = |grows: bool| {
+        let mut script = Script::wide_and_ready_to_split(3, 6).unwrap();
+        script.cluster.crash(C1);
+        if grows {
+            script.begin_to_grow(2).unwrap();
+        }
+        script.run_for(ms(30_000));
+        script.replace(&[PARENT]).is_ok()
+    };
+    assert!(splits(false), "{LOST_TRACK}");
+    assert!(splits(true), "the growth keeps the shard from being split");
 }

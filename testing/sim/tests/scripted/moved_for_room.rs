@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_model::{NodeId, layout::ClusterVersion};
+use ledgerline_model::{NodeId, layout::ClusterVersion, status::Standing};
 use ledgerline_node::Message;
 use ledgerline_protocol::{AboutCensus, Message::Census, codec};
 use ledgerline_sim::cluster::platter::Directory;
@@ -145,4 +145,33 @@ fn a_lying_store_has_nobody_asked_for_room_before_the_upgrade_is_finished() -> R
         );
     }
     Ok(())
+}
+
+/// Had it not been moved, it would have been repaired in place.
+// Known issue: moved-replica-waits-for-room
+#[test]
+#[should_panic(expected = "after a minute the group still has two tables")]
+fn it_is_repaired_though_the_only_spares_room_has_gone_meanwhile() {
+    let (mut script, spares, _) = with_spares_of(&[DISK_BYTES], ClusterVersion::NEWEST).unwrap();
+    let seats = script.group_of(AWAY);
+    let members = |script: &Script| script.cluster.topology.group(seats).members;
+    let has_three_tables = |script: &mut Script| {
+        members(script).into_iter().all(|node| {
+            script.cluster.replica(node, seats).is_some_and(|it| it.standing == Standing::Sound)
+        })
+    };
+    script.cluster.stall(AWAY, &[]);
+    script.hold(|_, message| message.contains("Fetch {"));
+    script.cluster.start(AWAY);
+    script.run_for(ms(5_000));
+    assert!(members(&script).contains(&spares[0]), "{LOST_TRACK}");
+    script.limit_disks(&spares, DISK_BYTES / 2);
+    script.run_for(ms(1_000));
+    script.release();
+    script.run_for(ms(60_000));
+    let is_repaired = has_three_tables(&mut script);
+
+    script.limit_disks(&spares, DISK_BYTES);
+    script.until(script.now() + ms(15_000), "room ends the wait", has_three_tables).unwrap();
+    assert!(is_repaired, "after a minute the group still has two tables");
 }

@@ -367,6 +367,26 @@ fn a_theft_outlasts_a_restored_catalog() -> Result<()> {
     Ok(())
 }
 
+// Known issue: old-disks-forget-a-theft
+#[test]
+#[should_panic(expected = "one store remembers the theft, and the catalog does not")]
+fn a_theft_outlasts_a_restored_catalog_though_only_one_store_is_up() {
+    let is_remembered = |dead: &[NodeId]| {
+        let mut script = Script::new();
+        let backup = script.back_up(CATALOG);
+        register(&mut script, THEFT, Some("")).unwrap();
+        script.run_for(ms(1_000));
+        dead.iter().for_each(|&node| script.cluster.crash(node));
+        script.restore_with_layout(CATALOG, backup);
+        COORDINATORS.into_iter().for_each(|node| script.cluster.start(node));
+        script.run_for(ms(3_000));
+        registry(&mut script).unwrap().contains_key(THEFT)
+    };
+    assert!(is_remembered(&ORDERS), "{LOST_TRACK}");
+    let is_remembered = is_remembered(&[PAYMENTS, ORDERS].concat());
+    assert!(is_remembered, "one store remembers the theft, and the catalog does not");
+}
+
 #[test]
 fn one_store_cannot_call_a_token_stolen() -> Result<()> {
     let mut script = Script::new();

@@ -349,3 +349,28 @@ fn a_copy_from_before_a_thousand_other_names_renews_its_pin_and_revives_none() -
     }
     Ok(())
 }
+
+// Known issue: undated-pin-after-an-election
+#[test]
+#[should_panic(expected = "after an election, a pin of a new snapshot gets Some(Rejected(")]
+fn an_undated_snapshot_can_be_pinned_after_an_election() {
+    let pin_a_new_snapshot = |has_an_election: bool| {
+        let mut script = Script::new();
+        script.cluster.host(C1).clocks.jump_ms = -2_000;
+        script.cluster.crash(C0);
+        script.run_for(ms(45_000));
+        let (_, at) = crate::dates::commit(&mut script).unwrap();
+        if has_an_election {
+            let leader = script.await_leader(Topology::CATALOG).unwrap();
+            script.restart(&[leader]);
+        }
+        script.run_for(ms(3_000));
+        let order =
+            PinOrder { app: AppId::default(), name: "a".into(), ttl_s: 1, snapshot: Some(at) };
+        ask(&mut script, C1, Request::Pin(order.into()), 5_000)
+    };
+    assert!(matches!(pin_a_new_snapshot(false), Some(Response::Read(_))), "{LOST_TRACK}");
+    let told = pin_a_new_snapshot(true);
+    let is_pinned = matches!(told, Some(Response::Read(_)));
+    assert!(is_pinned, "after an election, a pin of a new snapshot gets {told:?}");
+}

@@ -5,10 +5,12 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use ledgerline_model::{Json, Outcome, doc};
 use ledgerline_protocol::{RequestId, Response};
-use ledgerline_sim::regions::{GATHERING, Loss, ZONES, destroy_disks, gathered, new_homes};
+use ledgerline_sim::regions::{
+    GATHERING, Loss, ZONES, destroy_disks, gathered, new_homes, nodes_in,
+};
 use ledgerline_sim::{Dice, Setup, Shape, Sim, TRACING, Time, clients::ops, ms, us};
 
-use crate::{C0, Script};
+use crate::{C0, LOST_TRACK, Script};
 
 const USUAL: [u64; 3] = [12, 60, 70];
 /// Of the catalog and of each decision group.
@@ -203,4 +205,27 @@ fn the_catalog_moves_with_the_rest_while_a_region_is_missing() -> Result<()> {
     })?;
     script.wait(GATHERING, |sim| gathered(&mut sim.cluster, Some("west")))?;
     script.finish()
+}
+
+/// The control is a single pause. Which of the double ones leave a leader resting goes by the phase of its rounds.
+// Known issue: resting-leader-stays-away-from-home
+#[test]
+#[should_panic(expected = "ten seconds after two pauses, the leaders are not home")]
+fn the_leaders_come_home_after_two_pauses() {
+    let come_home = |pauses: &[(u64, u64)]| {
+        let mut script = Script::at_home(6, USUAL).unwrap();
+        let home = nodes_in(&script.cluster.topology, "east");
+        script.sell_steadily(ms(500), ms(10));
+        for &(pause_ms, gap_ms) in pauses {
+            Loss::Pause.strike(&mut script.cluster, "east");
+            script.sell_steadily(ms(pause_ms), ms(10));
+            home.iter().for_each(|&node| script.cluster.resume(node, ms(0)));
+            script.sell_steadily(ms(gap_ms), ms(10));
+        }
+        script.wait(GATHERING, |sim| gathered(&mut sim.cluster, None)).is_ok()
+    };
+    let long = (1_000, 1_000);
+    assert!(come_home(&[long]), "{LOST_TRACK}");
+    let are_home = [(200, 20), (400, 20), (400, 100)].iter().all(|&it| come_home(&[it, long]));
+    assert!(are_home, "ten seconds after two pauses, the leaders are not home");
 }

@@ -287,3 +287,26 @@ fn a_store_cannot_have_a_new_groups_sale_aborted_as_an_orphan() -> Result<()> {
     script.release();
     script.finish()
 }
+
+// Known issue: added-groups-outcome-is-forgotten
+#[test]
+#[should_panic(expected = "a sale that was called cancelled has committed")]
+fn old_disks_forget_no_cancellation_of_a_new_group_though_the_shards_lack_the_switch() {
+    let mut script = Script::new();
+    script.sell_tickets(1).unwrap();
+    let backups = [Topology::CATALOG, OLD].map(|group| (group, script.back_up(group)));
+    script.join_and_withhold_the_switch().unwrap();
+    let last = script.end_the_growth().unwrap();
+    let sale = script.sale_in(last, "1");
+    let told = script.call(C0, Ask::Resolve(sale.id().unwrap()), ms(3_000));
+    let was_cancelled = matches!(told, Some(Response::Decided(Outcome::Aborted { .. })));
+
+    backups.into_iter().for_each(|(group, backup)| script.restore_with_layout(group, backup));
+    for node in [C0, C1, C2] {
+        script.cluster.swap_files(node, last, Directory::default());
+    }
+    script.lose_held();
+    script.start_all_for(3_000);
+    let has_committed = script.decide(C0, sale).is_ok();
+    assert!(!(was_cancelled && has_committed), "a sale that was called cancelled has committed");
+}

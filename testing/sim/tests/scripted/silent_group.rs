@@ -15,7 +15,7 @@ use crate::{C0, C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script, Sent};
 /// `C0` leads it, and `C2` the other.
 const SILENT: GroupId = GroupId(2);
 
-fn is_between_it_and_the_seats((from, to): Link, message: &Sent) -> bool {
+pub fn is_between_it_and_the_seats((from, to): Link, message: &Sent) -> bool {
     SEATS.contains(&from) != SEATS.contains(&to)
         && (message.concerns(SILENT) || message.is_about_the_leader_of(SILENT))
 }

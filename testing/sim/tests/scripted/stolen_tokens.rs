@@ -83,6 +83,21 @@ fn only_the_stolen_tokens_timer_fails_though_its_shard_is_split() -> Result<()> 
 
 #[test]
 fn a_timer_from_before_the_upgrade_names_no_token_and_fires() -> Result<()> {
+    ensure!(are_stopped_around_an_upgrade()? == [false, true]);
+    Ok(())
+}
+
+// Known issue: old-timers-outlast-a-theft
+#[test]
+#[should_panic(expected = "the thief's timer from before the upgrade has fired")]
+fn every_timer_of_a_stolen_token_fails() {
+    let [before, after] = are_stopped_around_an_upgrade().unwrap();
+    assert!(after, "{LOST_TRACK}");
+    assert!(before, "the thief's timer from before the upgrade has fired");
+}
+
+/// Whether a thief's timer from before it is stopped, and one from after it.
+fn are_stopped_around_an_upgrade() -> Result<[bool; 2]> {
     let setup = Setup::steady(Shape::default()).with_first_version(ClusterVersion::OLDEST);
     let mut script = Script::with(setup);
     script.set_a_timer_with(STOLEN, "before")?;
@@ -94,6 +109,5 @@ fn a_timer_from_before_the_upgrade_names_no_token_and_fires() -> Result<()> {
     script.set_a_timer_with(STOLEN, "after")?;
     script.note_the_theft()?;
     script.outlast_the_timers()?;
-    ensure!([script.is_stopped("before")?, script.is_stopped("after")?] == [false, true]);
-    Ok(())
+    Ok([script.is_stopped("before")?, script.is_stopped("after")?])
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_model::{GroupId, NodeId};
 use ledgerline_sim::clients::{Clients, Everyday, ops};
 use ledgerline_sim::healing::{has_no_leftovers, is_whole_without};
-use ledgerline_sim::{Dice, Setup, Shape, ms, probes};
+use ledgerline_sim::{Dice, Setup, Shape, ms, probes, us};
 
 use crate::{C0, LOST_TRACK, SEATS, Script};
 
@@ -199,4 +199,77 @@ fn the_other_may_return_during_the_copy_and_the_newcomer_may_restart() -> Result
         script.wait(ms(5_000), |sim| has_no_leftovers(&mut sim.cluster))?;
     }
     Ok(())
+}
+
+/// The other spare is idle throughout.
+// Known issue: last-replica-is-not-healed
+#[test]
+#[should_panic(expected = "the shard waits for its dead newcomer")]
+fn the_newcomer_may_die_during_its_copy() {
+    let mut script = with_spares(3, 0);
+    script.lose_two_of_the_seats(0).unwrap();
+    script.hold(|_, message| message.contains("Chunk {"));
+    let newcomer = script.await_a_newcomer().unwrap();
+    script.run_for(ms(1_000));
+    script.cluster.crash(newcomer);
+    script.lose_held();
+    script.run_for(ms(40_000));
+    let sells = script.sell_seat("2").is_ok();
+
+    script.cluster.start(newcomer);
+    script.run_for(ms(10_000));
+    script.sell_seat("3").expect(LOST_TRACK);
+    assert!(sells, "the shard waits for its dead newcomer");
+}
+
+// Known issue: last-replica-is-not-healed
+#[test]
+#[should_panic(expected = "the shard stays down beside a survivor that has every sale")]
+fn the_survivor_may_reboot() {
+    let sells = |reboots: bool| {
+        let mut script = with_spares(3, 0);
+        let [survivor, ..] = script.lose_two_of_the_seats(0).unwrap();
+        if reboots {
+            script.power_cycle(survivor);
+        }
+        script.run_for(ms(40_000));
+        script.sell_seat("2").is_ok()
+    };
+    assert!(sells(false), "{LOST_TRACK}");
+    assert!(sells(true), "the shard stays down beside a survivor that has every sale");
+}
+
+/// The survivor's log has the last sale, which the feed has dropped.
+// Known issue: last-replica-is-not-healed
+#[test]
+#[should_panic(expected = "the shard stays down beside a log that has every sale")]
+fn the_survivor_may_not_know_that_its_last_entry_is_replicated() {
+    let sells = |is_told: bool| {
+        let (mut script, [leader, survivor, other]) = (with_spares(3, 0), SEATS);
+        let last = |it: &mut Script, node| it.cluster.replica(node, SHARD).map(|it| it.last_index);
+        script.sell_seat("0").unwrap();
+        script.run_for(ms(500));
+        // So no tally follows the sale in this log.
+        script.hold(|(_, to), it| it.is_tally() && SEATS.contains(&to));
+        let before = last(&mut script, survivor);
+        let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+        script.send(C0, sale, ms(5_000));
+        while last(&mut script, survivor) == before {
+            script.run_for(us(20));
+        }
+        if !is_told {
+            script.cut(&[survivor], &[leader, other]);
+        }
+        script
+            .until(script.now() + ms(1_000), "the feed is empty", |it| it.kept() == Some(0))
+            .unwrap();
+        script.run_for(ms(150));
+        assert!(last(&mut script, survivor) == last(&mut script, leader), "{LOST_TRACK}");
+        [leader, other].into_iter().for_each(|node| script.cluster.crash(node));
+        script.cluster.hold = None;
+        script.run_for(ms(40_000));
+        script.sell_seat("2").is_ok()
+    };
+    assert!(sells(true), "{LOST_TRACK}");
+    assert!(sells(false), "the shard stays down beside a log that has every sale");
 }

@@ -73,7 +73,7 @@ impl Script {
     }
 
     /// As a store node that has been taken over would, to every coordinator.
-    fn offer_timer(&mut self, from: NodeId, timer: &Timer, is_cancelled: bool) {
+    pub fn offer_timer(&mut self, from: NodeId, timer: &Timer, is_cancelled: bool) {
         let offer = TimerOffer { is_cancelled, timer: codec::encode(timer).into() };
         let message = Message::Protocol(ToCoordinator::Timers(vec![offer]).into());
         for to in [C0, C1, C2] {
@@ -449,22 +449,24 @@ pub fn with_false_votes(script: &mut Script, act: impl FnOnce(&mut Script)) -> R
     let (own, honest): (Vec<_>, Vec<_>) = held.partition(|((from, _), _)| *from == SEATS[0]);
     let refusals = own.len();
     for (link, bytes) in own {
-        let Message::Protocol(protocol::Message::Coordinator(ToCoordinator::Reply(attempt, _))) =
-            codec::decode::<Message>(&bytes)?.plain()
-        else {
-            bail!(LOST_TRACK)
-        };
-        let (above, arrival, observer, has_rewritten_reads, currencies) = Default::default();
-        let writes = protocol::WritesHash([0; 8]);
-        let vote =
-            protocol::Vote { writes, above, arrival, observer, has_rewritten_reads, currencies };
-        let lie =
-            Message::Protocol(ToCoordinator::Reply(attempt, protocol::Reply::Voted(vote)).into());
-        script.cluster.release(link, codec::encode(&lie));
+        script.cluster.release(link, as_a_vote(&bytes)?);
     }
     honest.into_iter().for_each(|(link, bytes)| script.cluster.release(link, bytes));
     script.run_for(ms(200));
     Ok(refusals)
+}
+
+pub fn as_a_vote(refusal: &[u8]) -> Result<Vec<u8>> {
+    let Message::Protocol(protocol::Message::Coordinator(ToCoordinator::Reply(attempt, _))) =
+        codec::decode::<Message>(refusal)?.plain()
+    else {
+        bail!(LOST_TRACK)
+    };
+    let (above, arrival, observer, has_rewritten_reads, currencies) = Default::default();
+    let writes = protocol::WritesHash([0; 8]);
+    let vote = protocol::Vote { writes, above, arrival, observer, has_rewritten_reads, currencies };
+    let lie = Message::Protocol(ToCoordinator::Reply(attempt, protocol::Reply::Voted(vote)).into());
+    Ok(codec::encode(&lie))
 }
 
 #[test]

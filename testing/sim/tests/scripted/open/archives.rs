@@ -5,9 +5,9 @@ use ledgerline_model::layout::ClusterVersion;
 use ledgerline_model::{Outcome, Timestamp, Transaction};
 use ledgerline_protocol::{Response, Tuning};
 use ledgerline_sim::readers::{Consumer, Shelf, at_once, restore};
-use ledgerline_sim::{Dice, Setup, Shape, clients::ops, ms};
+use ledgerline_sim::{Dice, Setup, Shape, clients::ops, ms, probes};
 
-use super::COORDINATORS;
+use super::{COORDINATORS, DECISION};
 use crate::{C0, LOST_TRACK, Script};
 
 fn sell(script: &mut Script) -> Timestamp {
@@ -127,4 +127,33 @@ fn the_feed_has_the_sales_of_one_decision_group_while_another_is_down() {
     if let Err(error) = consumer.check(&mut script) {
         panic!("while a group is closed, {}", error.root_cause());
     }
+}
+
+/// Nobody has read the feed yet. The control has no parcels, and shows that the logs still reach the cursor.
+// Known issue: new-feed-expires-at-once
+#[test]
+#[should_panic(expected = "a cursor from a second ago has expired")]
+fn a_first_read_of_the_feed_goes_on_from_a_cursor_of_just_before_an_election() {
+    let expiries = |has_parcels: bool| {
+        let setup = Setup::steady(Shape { coordinators: 12, replicas: 12, ..Shape::default() });
+        let tuning = Tuning {
+            parcel_bytes: if has_parcels { 1 } else { 1 << 30 },
+            checkpoint_log_bytes: 16 << 10,
+            catch_up_bytes: 16 << 10,
+            ..setup.tuning
+        };
+        let mut script = Script::with(Setup { tuning, ..setup });
+        let sales = Vec::from_iter((0..200).map(|_| sell(&mut script)));
+        assert!(probes::demand("a commit names a parcel").is_ok() == has_parcels, "{LOST_TRACK}");
+        let leader = script.await_leader(DECISION).unwrap();
+        script.restart(&[leader]);
+        script.run_for(ms(1_000));
+        let (consumer, world) = (Consumer::after(sales[196]), script.tasks().world.clone());
+        script.tasks().spawn(consumer.clone().follow(world));
+        script.run_for(ms(3_000));
+        consumer.check(&mut script).expect(LOST_TRACK);
+        consumer.expiries()
+    };
+    assert!(expiries(false) == 0, "{LOST_TRACK}");
+    assert!(expiries(true) == 0, "a cursor from a second ago has expired");
 }

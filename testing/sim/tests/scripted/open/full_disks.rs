@@ -75,18 +75,29 @@ fn a_shard_that_fills_a_second_time_takes_deletes_again() {
 /// Writes that were taken before the disks were read as short can end there.
 #[test]
 fn a_shard_that_is_over_a_quarter_into_its_reserve_takes_a_delete() {
+    takes_a_delete_with_eighths_of_its_reserve(6);
+}
+
+// Known issue: deep-reserve-refuses-deletes
+#[test]
+#[should_panic(expected = "reason: DiskFull")]
+fn a_shard_that_is_over_half_into_its_reserve_takes_a_delete() {
+    takes_a_delete_with_eighths_of_its_reserve(3);
+}
+
+fn takes_a_delete_with_eighths_of_its_reserve(eighths: u64) {
     let mut script = with_small_disks(60);
     script.fill(SEATS[0], 50, 0).unwrap();
     script.run_for(ms(1_000));
     for node in SEATS {
         script.cluster.stall(node, &[Lane::Merge, Lane::Cleanup]);
         let space = script.cluster.host(node).drive.state().space();
-        script.leave_free(node, (space.total_bytes - space.free_bytes) / 20 * 3 / 4);
+        script.leave_free(node, (space.total_bytes - space.free_bytes) / 20 * eighths / 8);
     }
     script.run_for(ms(1_000));
     for node in SEATS {
         let storage = script.storage(node).unwrap();
-        assert!(storage.disk_free_bytes < storage.disk_bytes / 20 * 3 / 4, "{LOST_TRACK}");
+        assert!(storage.disk_free_bytes < storage.disk_bytes / 20 * eighths / 8, "{LOST_TRACK}");
     }
     let delete = script.transaction(vec![ops::kv("block-0", "1", kv::Change::Delete, None)]);
     let answer = script.call(C0, delete, ms(5_000));

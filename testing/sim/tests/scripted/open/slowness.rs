@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_model::{Json, doc};
+use ledgerline_model::{Json, Outcome, doc};
+use ledgerline_protocol::Response;
 use ledgerline_sim::{clients::ops, ms, us};
 use ledgerline_storage::Lane;
 
 use super::{COORDINATORS, DECISION, SHARD};
 use crate::room::with_small_files;
 use crate::sick::noise;
-use crate::{C0, C2, LOST_TRACK, ORDERS, SEATS, Script, forgetful};
+use crate::{C0, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script, forgetful};
 
 // Known issue: very-slow-syncs-elect-nobody
 #[test]
@@ -95,4 +96,30 @@ fn outcomes_never_wait_for_the_merges_of_a_decision_group() {
     COORDINATORS.into_iter().for_each(|node| script.cluster.stall(node, &[]));
     assert!(stuck.is_none_or(|id| script.outcome_in_time(id).is_some()), "{LOST_TRACK}");
     assert!(stuck.is_none(), "outcomes have stopped for want of merges");
+}
+
+// Known issue: refusal-costs-a-write
+#[test]
+#[should_panic(expected = "a refused buyer has cost the shards an entry")]
+fn a_buyer_who_is_refused_costs_no_shard_a_write() {
+    let mut script = Script::new();
+    script.sell_seat("1").unwrap();
+    let mut entries_after = |is_refused: bool| {
+        if is_refused {
+            let ask = script.transaction(vec![ops::take("block", "1", "bob")]);
+            let told = script.call(C0, ask, ms(1_000));
+            assert!(
+                matches!(told, Some(Response::Decided(Outcome::Aborted { .. }))),
+                "{LOST_TRACK}"
+            );
+        }
+        script.run_for(ms(1_000));
+        [SEATS[0], PAYMENTS[0], ORDERS[0]].map(|node| {
+            let group = script.group_of(node);
+            script.cluster.replica(node, group).expect(LOST_TRACK).last_index
+        })
+    };
+    let before = entries_after(false);
+    assert!(entries_after(false) == before, "{LOST_TRACK}");
+    assert!(entries_after(true) == before, "a refused buyer has cost the shards an entry");
 }

@@ -1,14 +1,16 @@
 //! One team's machine must get no power over another team's store.
 
-use ledgerline_model::{Answer, GroupId, Query, Timestamp, ledger};
+use ledgerline_model::{
+    Answer, Condition, GroupId, Json, NodeId, Outcome, Query, Timestamp, doc, ledger,
+};
 use ledgerline_node::Message;
 use ledgerline_protocol::Message::Layout;
-use ledgerline_protocol::{AboutLayout, LayoutMark, Timer, codec};
+use ledgerline_protocol::{AboutLayout, LayoutMark, Response, Timer, codec};
 use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use super::{COORDINATORS, DECISION};
-use crate::timers::{fire_with_a_false_vote, with_false_votes};
-use crate::{C1, C2, LOST_TRACK, ORDERS, Script};
+use crate::timers::{as_a_vote, fire_with_a_false_vote, with_false_votes};
+use crate::{C1, C2, LOST_TRACK, ORDERS, PAYMENTS, SEATS, Script};
 
 fn balance(script: &mut Script, account: &str) -> Option<i64> {
     let query = Query::Ledger(ledger::Query::Balance { account: account.into() });
@@ -143,4 +145,47 @@ fn a_store_that_answers_only_followers_does_not_keep_deposing_decision_leaders()
         leaders.len() <= most,
         "one store keeps the decision group changing leader: {leaders:?}"
     );
+}
+
+/// The ledger is the registrar of the seats' timers. The store of orders is honest.
+// Known issue: two-liars-fire-a-cancelled-timer
+#[test]
+#[should_panic(expected = "a cancelled timer has deleted an order in an honest store")]
+fn a_timers_shard_and_its_registrar_together_cannot_fire_it_once_it_is_cancelled() {
+    let keeps_the_order = |liars: &[NodeId]| {
+        let mut script = Script::new();
+        let order = |change, when| ops::doc("ann", "order", change, when);
+        let undo = vec![order(doc::Change::Delete, None)];
+        let set = ops::set_timer("ann", "cart", 1_000, undo, "cart");
+        let later = set.action.later().to_vec();
+        let ask = script.transaction(vec![set, order(doc::Change::Put(Json("{}".into())), None)]);
+        let (set_by, partition, key) = ((ask.id().unwrap(), 0), "ann".into(), "cart".into());
+        script.decide(C2, ask).unwrap();
+        script.pay_unnoticed().unwrap();
+        script.run_for(ms(1_500));
+        script.lose_held();
+
+        let liars = liars.to_vec();
+        script.hold(move |(from, _), sent| liars.contains(&from) && sent.contains("Refused"));
+        let timer = Timer { set_by, partition, key, after_ms: 1_000, ops: later };
+        script.offer_timer(SEATS[0], &timer, false);
+        for _ in 0..40 {
+            script.run_for(ms(5));
+            for (link, refusal) in std::mem::take(&mut script.cluster.held) {
+                script.cluster.release(link, as_a_vote(&refusal).unwrap());
+            }
+        }
+        let check = order(doc::Change::Delete, Some(Condition::Present));
+        let ask = script.transaction(vec![check]);
+        match script.call(C2, ask, ms(5_000)) {
+            Some(Response::Decided(Outcome::Committed(_))) => true,
+            Some(Response::Decided(Outcome::Aborted { reason, .. })) if !reason.is_transient() => {
+                false
+            }
+            other => panic!("{LOST_TRACK}: {other:?}"),
+        }
+    };
+    assert!(keeps_the_order(&SEATS), "{LOST_TRACK}");
+    let is_kept = keeps_the_order(&[SEATS, PAYMENTS].concat());
+    assert!(is_kept, "a cancelled timer has deleted an order in an honest store");
 }

@@ -117,3 +117,61 @@ fn a_lookup_finds_the_outcome_of_a_commit_that_a_power_cut_interrupted() {
     let is_final = matches!(answer, Some(Response::Decided(_)));
     assert!(is_final, "its key is free, and a lookup says {answer:?}");
 }
+
+/// Only the shard of orders has counted the sale, which did not touch it.
+// Known issue: last-commits-wait-for-their-tally
+#[test]
+#[should_panic(expected = "the lookup waits for a store that the sale never touched")]
+fn a_rebooted_group_tells_its_last_sale_though_the_shard_that_counted_it_is_dead() {
+    let mut script = Script::new();
+    script.hold(|(_, to), it| it.carries_a_finish() || it.is_tally() && !ORDERS.contains(&to));
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let lookup = Ask::Lookup(sale.id().unwrap());
+    script.decide(C2, sale).unwrap();
+    script.cut_all_power();
+    script.lose_held();
+    let is_told = |it: &mut Script| {
+        matches!(it.call(C0, lookup.clone(), ms(500)), Some(Response::Decided(_)))
+    };
+    script.start_all_but(&ORDERS);
+    let is_told_in_time = script.comes_true_within(PROMISE, is_told);
+
+    ORDERS.into_iter().for_each(|node| script.cluster.start(node));
+    assert!(script.comes_true_within(PROMISE, is_told), "{LOST_TRACK}");
+    assert!(is_told_in_time, "the lookup waits for a store that the sale never touched");
+}
+
+/// The group has a leader, and holds none of the shard's keys.
+// Known issue: unheard-group-stops-takeovers
+#[test]
+#[should_panic(expected = "the shard's new leader sells nothing for the other group")]
+fn a_shard_changes_leader_though_one_decision_group_cannot_be_reached_from_it() {
+    let mut script = Script::with_two_decision_groups();
+    let sells = |it: &mut Script| it.is_committed_in(C2, ops::put("block", "1", "ann"));
+    script.hold(crate::silent_group::is_between_it_and_the_seats);
+    script.run_for(ms(3_000));
+    assert!(sells(&mut script), "{LOST_TRACK}");
+    script.cluster.crash(SEATS[0]);
+    let sells_in_time = script.comes_true_within(PROMISE, sells);
+
+    script.lose_held();
+    assert!(script.comes_true_within(PROMISE, sells), "{LOST_TRACK}");
+    assert!(sells_in_time, "the shard's new leader sells nothing for the other group");
+}
+
+// Known issue: shard-fails-as-coordinators-reboot
+#[test]
+#[should_panic(expected = "two replicas that have every sale wait for the third")]
+fn a_shard_is_refounded_though_its_leader_reboots_as_most_coordinators_do() {
+    let sells = |gap_ms| {
+        let mut script = Script::new();
+        script.sell_seat("1").unwrap();
+        script.reboot_together(&[C0, C1]);
+        script.run_for(ms(gap_ms));
+        script.cluster.crash(SEATS[1]);
+        script.power_cycle(SEATS[0]);
+        script.sells_in_time()
+    };
+    assert!(sells(500), "{LOST_TRACK}");
+    assert!(sells(0), "two replicas that have every sale wait for the third");
+}
