@@ -12,4 +12,4 @@ The other way was to count the roll call's second towards the tally's. Outcomes 
 
 **Cost.** While a shard is down, a group goes back to its preferred leader 0.8 s later.
 
-**Test.** `tallies::a_stand_in_gives_an_outcome_before_it_hands_back_though_every_store_is_dead` failed without the fix. No outcome is [told with every store dead](../tallies.md#no-outcome-while-every-store-is-away) any more, so it has become `a_stand_in_gives_an_outcome_before_it_hands_back_though_two_stores_are_dead`.
+**Test.** `tallies::a_stand_in_gives_an_outcome_before_it_hands_back_though_every_store_is_dead` failed without the fix. No outcome is [told with every store dead](../tallies.md#no-outcome-while-every-store-is-away) any more, so it has become `a_stand_in_gives_an_outcome_before_it_hands_back_though_no_store_can_log`.

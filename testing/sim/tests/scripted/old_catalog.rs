@@ -5,6 +5,7 @@ use ledgerline_history::Ask;
 use ledgerline_model::layout::{Change, OldHost};
 use ledgerline_model::limits::REGISTRY_ENTRIES;
 use ledgerline_model::{Answer, Group, GroupId, NodeId, ReadRequest, Term, Timestamp, Topology};
+use ledgerline_model::{Query, ledger};
 use ledgerline_node::Message;
 use ledgerline_protocol::{
     self as protocol, AboutCensus, Admin, LaterLayout, Recollection, Request, Response,
@@ -139,12 +140,16 @@ fn nor_while_the_stores_answers_are_on_their_way() -> Result<()> {
     let mut script = return_to_the_first_machine(&[CATALOG, DECISION], &[])?;
     script.hold(|(from, _), message| from > C2 && message.is_recollection());
     script.until(script.now() + ms(2_000), "it asks", |it| !it.cluster.held.is_empty())?;
-    let read = script.send(C0, read_of("1"), ms(2_000));
+    // The payments' shard has no later commit by which to refuse the timestamp.
+    let balance = ops::read(Query::Ledger(ledger::Query::Balance { account: "ann".into() }));
+    let balance = Ask::Read(ReadRequest { snapshot: None, reads: vec![balance] });
+    let reads = [read_of("1"), balance].map(|it| script.send(C0, it, ms(2_000)));
     script.run_for(ms(700));
     script.release();
     script.run_for(ms(500));
-    let response = script.response(read);
-    ensure!(!matches!(response, Some(Response::Read(_))), "it was told {response:?}");
+    for response in reads.map(|it| script.response(it)) {
+        ensure!(!matches!(response, Some(Response::Read(_))), "it was told {response:?}");
+    }
     Ok(())
 }
 

@@ -681,11 +681,12 @@ fn a_dead_store_slows_a_failover_only_in_a_group_of_odd_size_and_by_a_second() -
     Ok(())
 }
 
-/// The stand-in waits a second for the roll call. A hand-back would begin that again.
+/// The stand-in waits a second for the roll call and another for a tally. A hand-back would begin both again.
 #[test]
-fn a_stand_in_gives_an_outcome_before_it_hands_back_though_two_stores_are_dead() -> Result<()> {
+fn a_stand_in_gives_an_outcome_before_it_hands_back_though_no_store_can_log() -> Result<()> {
     let mut script = Script::new();
     script.sell_seat("0")?;
+    script.hold(|_, sent| sent.is_tally());
     [SEATS, PAYMENTS].concat().into_iter().for_each(|node| script.cluster.crash(node));
     script.run_for(ms(2_000));
     script.cluster.pause(C2);
@@ -694,7 +695,7 @@ fn a_stand_in_gives_an_outcome_before_it_hands_back_though_two_stores_are_dead()
     // Late in the stand-in's roll call, or just after it.
     script.run_for(ms(1_000));
     let id = script.new_id(0);
-    let told = script.call(C0, Ask::Resolve(id), ms(500));
+    let told = script.call(C0, Ask::Resolve(id), ms(1_500));
     ensure!(matches!(told, Some(Response::Decided(_))), "it was told {told:?}");
     Ok(())
 }
