@@ -136,6 +136,7 @@ The code of a design that lost is often a patch beside its page.
 - [The coordinator names each client's window](a-window-for-each-client.md)
 - [Clients that keep asking](forwarding.md)
 - [Clearing a crowd](clearing-a-crowd.md)
+- [The real client against simulated nodes](the-client-in-the-simulator.md)
 - [First tries first](first-tries-first.md)
 - [Cancelling in bulk](cancelling-in-bulk.md)
 - [One hot partition](one-hot-partition.md)

@@ -101,6 +101,11 @@ impl Dialler {
         Self { cluster: None, ..self }
     }
 
+    #[cfg(test)]
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
     pub async fn connect(&self) -> Result<Channel, Error> {
         let Self { address, tls, app, .. } = self;
         let invalid = |field, problem: String| Rejection::from(Invalid::new(field, problem));

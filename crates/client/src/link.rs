@@ -215,21 +215,36 @@ impl Link {
     }
 }
 
+/// The coordinator's end of a stream, for a test to play.
+#[cfg(test)]
+pub type FarEnd = (mpsc::Receiver<Call>, mpsc::UnboundedSender<pb::Replies>);
+
 #[cfg(test)]
 impl Link {
-    /// Gives it a stream whose other end the test plays.
-    pub fn play(&mut self) -> (mpsc::Receiver<Call>, mpsc::UnboundedSender<pb::Replies>) {
-        let ((calls, sent), (replies, mut arrived)) =
-            (mpsc::channel(QUEUED_CALLS), mpsc::unbounded_channel());
-        let arrivals = stream::poll_fn(move |context| arrived.poll_recv(context));
-        self.stream = Some(Stream { calls, replies: arrivals.map(Ok).boxed() });
-        (sent, replies)
+    pub fn play(&mut self) -> FarEnd {
+        let (stream, far_end) = Stream::played();
+        self.stream = Some(stream);
+        far_end
     }
 }
 
 impl Stream {
+    #[cfg(test)]
+    fn played() -> (Self, FarEnd) {
+        let ((calls, sent), (replies, mut arrived)) =
+            (mpsc::channel(QUEUED_CALLS), mpsc::unbounded_channel());
+        let arrivals = stream::poll_fn(move |context| arrived.poll_recv(context));
+        (Self { calls, replies: arrivals.map(Ok).boxed() }, (sent, replies))
+    }
+
     /// Takes calls at once. It connects as its replies are polled.
     fn open(dialler: Dialler, inflow: Inflow) -> Self {
+        #[cfg(test)]
+        if let Some(node) = crate::simulated::node_at(dialler.address()) {
+            let (stream, far_end) = Self::played();
+            crate::simulated::connect(node, far_end);
+            return stream;
+        }
         let (calls, mut queue) = mpsc::channel(QUEUED_CALLS);
         let batches = stream::poll_fn(move |context| poll_batch(&mut queue, context));
         let connect = async move {

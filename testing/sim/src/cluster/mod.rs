@@ -22,6 +22,7 @@ pub mod page_cache;
 mod parcels;
 pub mod platter;
 pub mod resumption;
+pub mod shared_disk;
 pub mod spares;
 mod unpledging;
 
@@ -79,6 +80,7 @@ pub struct Cluster {
     /// Otherwise each part of a frame is a message of its own, with its own fate.
     pub keeps_frames_whole: bool,
     pub packets: packets::Packets,
+    pub shared_disk: shared_disk::SharedDisk,
     /// Groups whose replicas' messages to each other are lost.
     pub silenced: BTreeSet<GroupId>,
     /// Messages that it picks go to [`held`](Self::held) instead of the network.
@@ -157,6 +159,7 @@ impl Cluster {
             swallows_pledges: false,
             keeps_frames_whole: false,
             packets: <_>::default(),
+            shared_disk: <_>::default(),
             hold: None,
             held: Vec::new(),
             run: None,
@@ -460,7 +463,8 @@ impl Cluster {
             _ => self.pace.background,
         };
         let takes = self.dice.span(longest / 8, longest) + self.host(node).disk_delay;
-        self.schedule(node, self.now + takes, Local::Job(group, lane));
+        let done_at = self.shared_disk.queue(lane, self.now) + takes;
+        self.schedule(node, done_at, Local::Job(group, lane));
     }
 
     fn step_lane(&mut self, node: NodeId, group: GroupId, lane: Lane) {
