@@ -13,3 +13,4 @@ An outcome is owed once the coordinators and the stores that it affects can reac
 | `tallies::nor_one_that_was_aborted_while_every_store_was_down`, an expected failure | It took it for granted that the abort is told. It now passes if that is withheld, and otherwise goes on as before. | Yes. Its first form goes on as the expected failure `nor_while_every_store_answered_and_logged_nothing`. |
 
 A shard now refuses a read from an earlier catalog than its commits, which hid the planted bug `catalog-awaits-no-node`. So `old_catalog::nor_while_the_stores_answers_are_on_their_way` also reads from a store that has no later commit.
+It hid `timestamps-go-back` too, so `its_catalog_goes_on_beyond_the_sale_once_the_decision_groups_loss_is_accepted` now goes on to vouch for the shard, and demands that the sale is read.

@@ -184,7 +184,9 @@ fn its_catalog_goes_on_beyond_the_sale_once_the_decision_groups_loss_is_accepted
     }
     no_read_finds_the_seat_free(&mut script)?;
     ensure!(script.cluster.leader(CATALOG).is_some(), "the catalog does not serve");
-    Ok(())
+    script.vouch(script.group_of(SEATS[0]));
+    script.run_for(ms(3_000));
+    script.finds_sold(&["1"])
 }
 
 /// These groups go back to before a revocation and a sale, and to before three power cuts. Then the stores reboot.
