@@ -529,3 +529,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [home-without-members-is-called-reached](home-without-members-is-called-reached.md): `home` said that every group was led in a zone that had no replica
 - [admin-token-cannot-split-a-shard](admin-token-cannot-split-a-shard.md): An administrator's token could no longer split a shard
 - [moved-hosts-address-cannot-be-used-again](moved-hosts-address-cannot-be-used-again.md): A new machine could not have the address that another had left
+- [restart-forgets-a-halt](restart-forgets-a-halt.md): A member that restarted counted a halt as served
+- [halted-leaders-earlier-word](halted-leaders-earlier-word.md): A halted leader's earlier word cost the newer disks

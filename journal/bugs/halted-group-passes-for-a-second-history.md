@@ -14,4 +14,4 @@
 
 **Test.** `forks::a_halt_is_no_second_history_though_one_member_has_not_rebooted`, with the plant `halt-counts-as-served`.
 
-**What remains.** By reading, the term is only in memory. If that member's process restarts during the halt, it may note those entries as served again, and the stop is as before. Nothing is lost by a vouch for the newer disks.
+The fix left two gaps: [a restart](restart-forgets-a-halt.md), and [a leader's earlier word](halted-leaders-earlier-word.md).

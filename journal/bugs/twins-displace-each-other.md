@@ -16,7 +16,7 @@ To have only the replica stand back would not do: the two processes also take ea
 
 ## Two suspects
 
-**How it showed.** The script of [two majorities](two-majorities.md) ends with both machines in reach. On twelve hosts, with the third round of answers, sales then took 8 to over 13 s to resume in 6 runs of 10.
+**How it showed.** The script of [two majorities](two-majorities.md) ends with both machines in reach. On twelve hosts, with the third round of answers, sales then took 8 to over 13 s to resume in 6 runs of 14, on a crowded machine.
 
 **Cause.** Only a replica that was taking part counted as displaced. Each machine took the other's connections, and the next generation, before that one had rejoined. Every such change renews all links of a large group, so its leaders kept resigning.
 

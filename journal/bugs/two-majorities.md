@@ -22,7 +22,7 @@ Half still do where the asker makes up the majority, or nearly everybody is hear
 A former holder whose move only half had heard of counts as an old disk, until the others have heard.
 
 **Cost.** With a bare majority up, a member that reboots or loses its disk now waits for one more: a zone of two is dead and a third machine of six reboots, or five of twelve are dead and a sixth reboots.
-Two that reboot beside six sound ones of twelve wait too. It ends when another machine returns, or with `vouch --rebooted`. `--old-disks 1` avoids the wait after a reboot. A power cut with one machine dead is as before.
+Two that reboot beside six sound ones of twelve wait too. It ends when another machine returns, or with `vouch --rebooted`. `--old-disks 1` avoids the wait after a reboot. A newcomer that has yet to join counts as absent, so three sound members, a rebooted one and a newcomer wait too, unless it can inherit. A power cut with one machine dead is as before.
 
 That wait is forced. Six sound members and a rebooted one hold the same bytes as six and a copy, whose original runs on with the other five. If they go on, then so do those six, once a copy of any of the first turns up there. That is two old disks of twelve.
 

@@ -1,6 +1,6 @@
 # Tests that demanded a join on the answers of half
 
-[That rule sold a seat twice](../bugs/two-majorities.md). **These changes have had no review yet.**
+[That rule sold a seat twice](../bugs/two-majorities.md).
 
 | test | it demanded | it now demands |
 |---|---|---|
@@ -18,3 +18,12 @@ With this fix it failed for twelve members, and with one more round trip for six
 
 That is [an open bug](../bugs/unnoticed-old-majority.md), which the next test stages on purpose, as an expected failure. This one is about the coordinator that runs on, so it now waits half a second after the sale, as `restore_all_but` does. Its checks are the same.
 It no longer tries a cut just after the sale, in which it would fail or pass by chance until that bug is fixed.
+
+**Review**, by a model that wrote none of this, from the diffs and from runs of the two scripts. It accepted the changes to the Rust tests and to `limits.py` as strict enough, though the two oracles of `rejoin::tests` are hard to check apart from the code.
+It agreed that the test of `power_cuts` was wrong, and noted that the expected failure has its old window only for six members, and with no coordinator that runs on. It found three faults in the scripts:
+
+| it found | what was done, with no second review |
+|---|---|
+| With the fix neither script sells before the network is whole, so its check of sales is empty. It asked for the move's demand of a sale to come back. | Each has `--majority`, with one host fewer cut off, and then demands sales. With half cut off the move sold nothing in 21 runs, so that demand could not come back there. |
+| The rebuild would not notice a rebuilt node that never started. | It requires that they run, and with `--majority` that the coordinator joins. |
+| The rebuild failed 2 times of 7 with "some group has no leader", when a rebuilt node had given way, and `status` did not ask the old one. | After the first sale on the whole network it switches off the old machine, and starts any successor that has exited. |

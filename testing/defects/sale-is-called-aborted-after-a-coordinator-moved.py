@@ -8,6 +8,7 @@ When the network is whole again, the cluster must sell.
 
 The groups that moved last may wait. In release 0.4 their newcomer joined on the answers of half, and so did the emptied replica.
 They then had two majorities, and the old one answered "aborted" for sales that were acknowledged.
+With `--majority` one host fewer is cut off, and the buyers' side must sell.
 With `--copies` the host gets a copy of its disk from before the move. The default wait for a silent host is 30 s, which only takes longer."""
 
 import sys
@@ -40,7 +41,7 @@ def story() -> list[str] | None:
         zone = [host for host in fleet.hosts if host % 3 not in (home % 3, former % 3)]
         # These are in P's zone, so no shard loses a third replica.
         emptied, *beside_former = (host for host in fleet.zone_of(former) if host != former)
-        behind = [former, *zone, *beside_former][: ARGS.hosts // 2]
+        behind = [former, *zone, *beside_former][: ARGS.hosts // 2 - ARGS.majority]
         if ARGS.copies:
             fleet.copy_disks(emptied)
 
@@ -64,18 +65,21 @@ def story() -> list[str] | None:
         sales = {id: [kv("put", "row", key=id, value="sold"), payment(0), doc("put", "row", key=id, body=1)] for id in (new_id() for _ in range(40))}
         answers = {id: in_background(lambda id=id: fleet.commit(id, sales[id])) for id in sales}
         sold = [id for id in sales if answers[id].result() == "committed"]
+        if ARGS.majority and not sold:
+            return ["a majority sells nothing"]
 
         fleet.stop(*fleet.on(emptied))
         fleet.cut_off(*behind, emptied)
         fleet.replace_disk(emptied)
         time.sleep(6)
-        fleet.call_only(*zone)
+        fleet.call_only(*behind[1:])
         told = Counter(fleet.resolve(sold).values())
         print(f"of {len(sold)} acknowledged sales, `resolve` says", dict(told))
 
         fleet.cut_off()
         fleet.call_only(*fleet.hosts)
-        return [f"{told['aborted']} acknowledged sales are called aborted"] * bool(told["aborted"]) + fleet.faults_once_whole(sold)
+        faults = [f"{told['aborted']} acknowledged sales are called aborted"] * bool(told["aborted"])
+        return faults + fleet.faults_once_whole() + fleet.faults_in_the_end(sold)
 
 
 def check() -> tuple[bool, str]:

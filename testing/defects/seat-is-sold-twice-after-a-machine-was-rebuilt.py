@@ -9,6 +9,7 @@ The cluster is what `init` makes of its hosts, with no setting changed. Nobody v
 4. The network is whole again, and the cluster must sell.
 
 Either side may wait. In release 0.4 neither did: each newcomer rejoined on the answers of half, and Bob got Ann's seats.
+With `--majority` one host fewer is cut off, and Ann must get her seats.
 With `--copies` both get a copy of their disk from before the partition. Unknown options go to `init`, such as `--old-disks 2`."""
 
 import sys
@@ -47,7 +48,7 @@ def check() -> tuple[bool, str]:
         # X and the lost disk are in one zone, so no shard has more than one bad disk. A second zone is behind the cut.
         x, neighbour, _ = (fleet.host_of(name) for name in reversed(fleet.groups()["seats-0"]["members"]))
         emptied, *beside_x = (host for host in fleet.zone_of(x) if host != x)
-        behind = [x, *fleet.zone_of(neighbour), *beside_x][: ARGS.hosts // 2]
+        behind = [x, *fleet.zone_of(neighbour), *beside_x][: ARGS.hosts // 2 - ARGS.majority]
         if ARGS.copies:
             fleet.copy_disks(x, emptied)
 
@@ -56,6 +57,11 @@ def check() -> tuple[bool, str]:
         fleet.rebuild_elsewhere(x, ARGS.hosts + 1)
         fleet.call_only(*fleet.but(*behind))
         anns = buy(fleet, "ann", 10)
+        require(all(fleet.children[name].poll() is None for name in fleet.on(ARGS.hosts + 1)), "a rebuilt node does not run")
+        if ARGS.majority and len(anns) < len(ROWS):
+            return False, f"a majority sells only {len(anns)} seats of {len(ROWS)}"
+        if ARGS.majority and not eventually(lambda: 'up to date group="catalog"' in fleet.log(fleet.coordinators_on(ARGS.hosts + 1)[0]), 10):
+            return False, "a majority does not admit the rebuilt machine"
 
         fleet.stop(*fleet.on(emptied))
         fleet.cut_off(*behind, emptied)
@@ -71,7 +77,9 @@ def check() -> tuple[bool, str]:
         fleet.call_only(*fleet.but(x))
         time.sleep(3)  # for the two sides to meet
         faults = [f"{len(twice)} seats are sold twice"] * bool(twice) + [f"{denied} acknowledged sales are called aborted"] * bool(denied)
-        faults += fleet.faults_once_whole([*anns.values(), *bobs.values()])
+        faults += fleet.faults_once_whole()
+        fleet.switch_off_the_replaced(x)
+        faults += fleet.faults_in_the_end([*anns.values(), *bobs.values()])
         return not faults, ", and ".join(faults) or "no seat is sold twice, and sales resume"
 
 

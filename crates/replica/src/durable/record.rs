@@ -57,6 +57,7 @@ pub struct DurableState {
     pub scrubbed: scrub::Progress,
     pub marks: Marks,
     pub history: History,
+    /// Not if its leader had yet to serve.
     pub is_in_use: bool,
     /// A start found an end that may have held promises. The next frame overwrites that.
     pub has_broken_end: bool,

@@ -25,6 +25,8 @@ struct Word {
     life: u64,
     /// When it last spoke, if that is known.
     spoke_at: Option<Moment>,
+    /// It said so then too. It stops if it is elected, and too few bear it out.
+    is_repeated: bool,
 }
 
 impl Service {
@@ -60,7 +62,7 @@ impl Guard {
 
     /// To be called before anything is added to the history. That this machine has not rebooted does not show that its leader serves.
     pub fn note_leaders_use(&mut self, leader: Member, term: u64) {
-        if self.service.words[leader.0].is_none() {
+        if self.service.words[leader.0].is_none_or(|it| !it.is_repeated) {
             self.detector.note_unused_term(term);
         }
     }
@@ -82,7 +84,11 @@ impl Guard {
         let word = &mut service.words[from.0];
         let (life, earlier) = (view.life_of(from), word.map(|it| it.life));
         let spoke_at = (view.links[from.0].answers.echo >= service.awake_since).then_some(view.now);
-        *word = (is_in_use || earlier == Some(life)).then_some(Word { life, spoke_at });
+        *word = (is_in_use || earlier == Some(life)).then_some(Word {
+            life,
+            spoke_at,
+            is_repeated: is_in_use,
+        });
         let has_rebooted = earlier.is_some() && word.is_none();
         if is_in_use && (view.raft().leader() == Some(from) || self.are_enough_in_use(view)) {
             self.note_in_use(step);

@@ -277,7 +277,7 @@ impl Replica {
                 .detector()
                 .history()
                 .excerpt(self.guard.detector().history().reach()),
-            is_in_use: self.is_in_use(),
+            is_in_use: self.guard.detector().is_present_term_used(),
             has_broken_end: self.guard.standing().has_broken_end(),
         })));
         if self.guard.standing().is_sound() {

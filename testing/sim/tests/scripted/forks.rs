@@ -165,6 +165,16 @@ fn newer_disks_that_are_put_back_one_at_a_time_need_no_operator() -> Result<()> 
 /// The third's process is down from before the backup, so it still takes the group to be in use.
 #[test]
 fn a_halt_is_no_second_history_though_one_member_has_not_rebooted() -> Result<()> {
+    takes_no_halt_for_a_second_history(Cluster::cut_power)
+}
+
+/// The manual has only those hosts rebooted whose disks are put back.
+#[test]
+fn nor_if_that_member_only_restarts_when_the_newer_disks_are_back() -> Result<()> {
+    takes_no_halt_for_a_second_history(Cluster::crash)
+}
+
+fn takes_no_halt_for_a_second_history(stop_the_third: fn(&mut Cluster, NodeId)) -> Result<()> {
     for group in [GroupId(1), GroupId(2)] {
         let mut script = Script::new();
         let [a, b, c] = script.members(group);
@@ -182,7 +192,8 @@ fn a_halt_is_no_second_history_though_one_member_has_not_rebooted() -> Result<()
             |it| script.cluster.replica(it, group).is_some_and(|it| it.halt().is_some());
         ensure!([a, b, c].into_iter().any(has_halted), "{LOST_TRACK}");
 
-        [a, b, c].into_iter().for_each(|node| script.cluster.cut_power(node));
+        [a, b].into_iter().for_each(|node| script.cluster.cut_power(node));
+        stop_the_third(&mut script.cluster, c);
         script.expect_exposure(&[c], group);
         for (node, files) in [a, b].into_iter().zip(newer) {
             script.cluster.swap_files(node, group, files);

@@ -88,7 +88,9 @@ impl Scene {
     fn play(self) -> Result<()> {
         let Self { size, limit, successor, .. } = self;
         let mut script = Script::of_size(size, limit)?;
-        let nodes = script.cluster.topology.coordinators().to_vec();
+        let mut nodes = script.cluster.topology.coordinators().to_vec();
+        // The catalog's leader is the former holder of a move. If it were told, its log would tell everybody.
+        nodes[..size].rotate_left(usize::from(successor == Successor::Newcomer));
         let (front, behind) = nodes[..size].split_at(self.front);
         let (&former, neighbours) = behind.split_last().context(LOST_TRACK)?;
         // A machine that was replaced counts as an old disk. One whose member has moved does not.
@@ -116,7 +118,7 @@ impl Scene {
             script.run_for(ms(100));
             script.vouch_for_rebooted(&[former]);
         }
-        let sale = script.try_to_sell(C0);
+        let sale = script.try_to_sell(front[0]);
         let must_sell = Quorums::of(size).is_majority(front.len())
             || successor == Successor::Vouched
             || successor == Successor::Copy && limit == Some(1);
@@ -132,13 +134,15 @@ impl Scene {
         original.into_iter().for_each(|it| script.cluster.switch_back(it, ms(0)));
         if let Some(sale) = sale {
             script.does_not_deny(neighbours[0], sale)?;
+            let standing = script.cluster.replica(former, DECISION).map(|it| it.standing);
+            ensure!(standing == Some(Standing::Sound), "{LOST_TRACK}");
             ensure!(
                 bad.iter().all(|&it| script.doubts_its_disk(it)),
                 "a bad disk has rejoined behind"
             );
         }
         script.cluster.network.heal();
-        script.commit_unlogged(C0, vec![ops::take("block", "2", "bob")])?;
+        script.commit_unlogged(front[0], vec![ops::take("block", "2", "bob")])?;
         script.finish()
     }
 }
@@ -193,14 +197,18 @@ fn a_successor_waits_until_a_majority_has_had_its_generation_at_once() -> Result
     let (replaced, forgetful, unaware, [shared, other]) = (NodeId(3), NodeId(4), C1, [C0, C2]);
     let generation =
         |it: &mut Script| it.cluster.replica(replaced, DECISION).map(|it| it.storage.generation);
+    let first = generation(&mut script).context(LOST_TRACK)?;
+    let next = format!("Generation {{ number: {}", first + 1);
+    script.hold(move |(from, to), it| from == replaced && to != forgetful && it.contains(&next));
     script.cut_off(&[unaware]);
     let mut machine = script.cluster.replace(replaced, true).context(LOST_TRACK)?;
-    while generation(&mut script) <= Some(0) {
+    while generation(&mut script) <= Some(first) {
         script.run_for(us(20));
     }
     script.cut_off(&[replaced, forgetful]);
     script.run_for(ms(100));
 
+    script.cluster.hold = None;
     script.cut_off(&[replaced]);
     script.cluster.cut_power(forgetful);
     script.cluster.put_disk_back(forgetful, Backup::default());
@@ -252,11 +260,9 @@ fn of_two_machines_that_outbid_each_other_the_old_one_gives_way_though_neither_r
 }
 
 /// Every present member has seen `C1` go further, but the former holder has not. The two hold the same bytes as if `C2`
-/// had died at the time of the snapshot, and would then owe an answer.
-// Known issue: unseen-snapshot
+/// had died at the time of the snapshot. Only the want of a tally keeps them from answering.
 #[test]
-#[should_panic(expected = "the sale was acknowledged, and now it is")]
-fn a_disk_that_goes_back_with_its_witness_makes_no_majority_with_a_former_holder() {
+fn a_disk_that_goes_back_with_its_witness_denies_no_sale_beside_a_former_holder() {
     let mut script = Script::of_size(3, None).unwrap();
     let spare = script.cluster.topology.coordinators()[3];
     let (backup, witnesses) =

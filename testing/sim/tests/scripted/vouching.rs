@@ -200,6 +200,38 @@ fn a_group_that_halts_after_an_accepted_loss_can_still_have_its_disks_back() -> 
     Ok(())
 }
 
+/// Two members that are behind have not rebooted, so both say that the group is in use, until one of them is elected.
+#[test]
+fn so_can_one_whose_halted_leader_had_said_that_it_was_in_use() -> Result<()> {
+    let mut script = Script::with_groups_of(5, 0);
+    let members = script.setup.topology.group(DECISIONS).members.to_vec();
+    let (lost, behind) = members.split_at(3);
+    behind.iter().for_each(|&node| script.cluster.crash(node));
+    script.run_for(ms(2_000));
+    let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+    script.decide(lost[0], sale)?;
+    script.run_for(ms(1_000));
+    lost.iter().for_each(|&node| script.cluster.cut_power(node));
+    script.cluster.has_lost_data = true;
+    let disk = script.cluster.swap_files(lost[0], DECISIONS, Directory::default());
+    let present = [&lost[..1], behind].concat();
+    present.iter().for_each(|&node| script.cluster.start(node));
+    script.run_for(ms(2_000));
+    script.cluster.admin(lost[0], Admin::Vouch(DECISIONS));
+    script.run_for(ms(3_000));
+    let has_halted =
+        |&it: &_| script.cluster.replica(it, DECISIONS).is_some_and(|it| it.halt().is_some());
+    ensure!(present.iter().any(has_halted), "{LOST_TRACK}");
+
+    script.expect_exposure(&members, DECISIONS);
+    present.iter().for_each(|&node| script.cluster.cut_power(node));
+    script.cluster.swap_files(lost[0], DECISIONS, disk);
+    members.iter().for_each(|&node| script.cluster.start(node));
+    script.wait(ms(5_000), |sim| sim.cluster.leader(DECISIONS).context("nobody serves"))?;
+    script.run_for(ms(1_000));
+    script.finds_sold(&["1"])
+}
+
 #[test]
 fn a_third_that_is_still_copying_does_not_cover_for_two_lost_disks() -> Result<()> {
     let mut script = Script::leave_only_a_hollow_replica()?;
