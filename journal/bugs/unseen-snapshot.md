@@ -88,7 +88,7 @@ And three hosts that run everything have nobody else. Waiting for the stores wou
 
 **A former holder can complete such a majority.** C may be a node that has been replaced, and has not heard of that. If B goes back to before the move, with its witness, neither knows of it, whatever the present members have seen.
 In `heal` 16022020180 two such nodes formed a second catalog, which issued a timestamp, and the true members then stopped. [The simulator's faults now avoid that](../corrected-checks/a-witness-beside-a-former-holder.md).
-`two_holders::a_disk_that_goes_back_with_its_witness_denies_no_sale_beside_a_former_holder` stages it for a decision group, which tells nothing while it reaches no store. It would not help for a former holder to ask a present member before it votes: it does not know that it is one, and B is a present member.
+`two_holders::a_disk_that_goes_back_with_its_witness_denies_no_sale_beside_a_former_holder` stages it for a decision group, which tells nothing while it reaches no store. That the two elect a leader is an expected failure beside it. It would not help for a former holder to ask a present member before it votes: it does not know that it is one, and B is a present member.
 
 **An independent review**, by argument alone, found that this stands for three hosts that run everything. On more hosts the second assumption fails from version 17: as a rule, some shard has logged a tally before the commit is told.
 So a successor [now waits for it](#a-successor-waits-for-the-tallies).

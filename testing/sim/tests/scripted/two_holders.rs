@@ -261,8 +261,7 @@ fn of_two_machines_that_outbid_each_other_the_old_one_gives_way_though_neither_r
 
 /// Every present member has seen `C1` go further, but the former holder has not. The two hold the same bytes as if `C2`
 /// had died at the time of the snapshot. Only the want of a tally keeps them from answering.
-#[test]
-fn a_disk_that_goes_back_with_its_witness_denies_no_sale_beside_a_former_holder() {
+fn go_back_beside_a_former_holder() -> Script {
     let mut script = Script::of_size(3, None).unwrap();
     let spare = script.cluster.topology.coordinators()[3];
     let (backup, witnesses) =
@@ -282,4 +281,19 @@ fn a_disk_that_goes_back_with_its_witness_denies_no_sale_beside_a_former_holder(
     [Topology::CATALOG, DECISION].into_iter().for_each(|it| script.expect_exposure(&[C1], it));
     script.cluster.start(C1);
     script.does_not_deny(C0, sale).unwrap();
+    script
+}
+
+#[test]
+fn a_disk_that_goes_back_with_its_witness_denies_no_sale_beside_a_former_holder() {
+    go_back_beside_a_former_holder();
+}
+
+// Known issue: unseen-snapshot
+#[test]
+#[should_panic(expected = "the two have a leader of their own")]
+fn nor_do_the_two_make_a_second_majority() {
+    let replica = go_back_beside_a_former_holder().cluster.replica(C0, DECISION);
+    let leader = replica.and_then(|it| it.leader);
+    assert!(![Some(C0), Some(C1)].contains(&leader), "the two have a leader of their own");
 }
