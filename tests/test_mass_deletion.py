@@ -42,11 +42,12 @@ class Sale:
                 self.shop.pay(cart)
                 self.promised[cart.order] = cart
             if cart and fate == "refunded":
-                # A refund is aborted if its seats have been deleted.
-                with suppress(Aborted):
-                    self.shop.refund(cart.buyer, cart.order)
-                    del self.promised[cart.order]
+                self.refund(cart)
         return cart
+
+    def refund(self, cart):
+        self.shop.refund(cart.buyer, cart.order)
+        del self.promised[cart.order]
 
     def crowd(self, buyer, has_ended):
         dice = random.Random(buyer)
@@ -70,7 +71,9 @@ class Sale:
             fate_of = {"paid late": "lapsed"}
             carts = {it: self.buy(fate_of.get(a, a), it) for it, (a, _) in scenes.items()}
             self.buy("paid", "twice")
+            returned = self.buy("paid", "returned")
             self.delete(lambda _: True)
+            self.refund(returned)
             self.buy("paid", "twice")
             self.buy("paid", "between")
             self.delete(lambda key: key in ("twice", "between"))
@@ -171,6 +174,17 @@ def end_the_failed_carts(cluster, client, lines):
         assert send(cluster, json.dumps({"ops": ops}))
 
 
+def finish_the_refunds(sale, client, lines):
+    refunds = {op["key"]: op["partition"] for line in lines for op in ops_of(line, "doc.patch")}
+    kept = [it for it in client.scan(seats.scan(BLOCK)) if it.value in refunds]
+    assert "returned" in [it.key for it in kept] and all(it.key in sale.freed for it in kept)
+    for order in {it.value for it in kept}:
+        if client.read(orders.get(refunds[order], order)).value["state"] == "paid":
+            Shop(client, "gala", PRICE).refund(refunds[order], order)
+        else:
+            client.commit(*(seats.delete(BLOCK, it.key) for it in kept if it.value == order))
+
+
 @pytest.mark.parametrize("way", ["put the keys back", "move"])
 def test_afterwards_each_seat_has_one_buyer_and_each_buyer_a_seat_or_the_money(way, tmp_path):
     place = tmp_path / "archive"
@@ -199,4 +213,5 @@ def test_afterwards_each_seat_has_one_buyer_and_each_buyer_a_seat_or_the_money(w
             else:
                 cluster, client, told = old, it, put_the_keys_back(sale, new, undone)
             end_the_failed_carts(cluster, client, listed)
+            finish_the_refunds(sale, client, listed)
             sale.audit(client, told)

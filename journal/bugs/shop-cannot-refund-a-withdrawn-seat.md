@@ -9,3 +9,6 @@
 **Fix.** They free only the seats that the order still has, as `empty_cart` did.
 
 **Test.** `test_an_order_is_refunded_though_staff_have_taken_one_of_its_seats` in `tests/test_ticket_shop.py`, and `test_a_refund_leaves_a_seat_that_has_gone_to_another_buyers_order_1` in `tests/test_recipes_together.py`.
+
+**What the fix broke.** The manual's steps after a mass deletion had relied on that abort. An order can now be refunded while its seats are deleted, and putting the keys back gave it those seats again.
+`tests/test_mass_deletion.py` failed once in CI, when its crowd met that by chance. The manual has a step for it, and [the test stages it](../corrected-checks/a-refund-during-a-mass-deletion.md).
