@@ -1,7 +1,5 @@
 # Scripts that wanted outcomes while every store was away
 
-**These changes have had no review yet.**
-
 An outcome is owed once the coordinators and the stores that it affects can reach each other. Several scripts demanded one while every store was down or cut off, and [to give it lost commits](../tallies.md#no-outcome-while-every-store-is-away).
 
 | script | what changed | as strict? |
@@ -14,3 +12,11 @@ An outcome is owed once the coordinators and the stores that it affects can reac
 
 A shard now refuses a read from an earlier catalog than its commits, which hid the planted bug `catalog-awaits-no-node`. So `old_catalog::nor_while_the_stores_answers_are_on_their_way` also reads from a store that has no later commit.
 It hid `timestamps-go-back` too, so `its_catalog_goes_on_beyond_the_sale_once_the_decision_groups_loss_is_accepted` now goes on to vouch for the shard, and demands that the sale is read.
+
+**Review.** An independent review, from the diffs alone, accepted each row as of 89fd4bad, and found that none hides a failure within the promises. It noted these gaps, which remain:
+
+- Where old disks set the scene, any silence passes for an outcome that is logged and withheld. Only the planted bugs show that the count has risen, and both are caught.
+- `that_of_all_holds_back_outcomes_until_any_one_is_back` brings back only the orders, and does not ask again for the id that was withheld.
+- `nor_one_that_was_aborted_while_every_store_was_down` now shows only that nothing is told.
+
+It saw the stand-in's first replacement. **The present one, and the two stricter scripts in `old_catalog`, have had no review yet.**
