@@ -54,3 +54,11 @@ That wait is forced. Six sound members and a rebooted one hold the same bytes as
 **Tests.** `two_holders` in the simulator plays both histories for six, eight, ten and twelve members, under every limit, with empty disks and copies.
 The planted mistakes `anybody-joins-on-half`, `empty-disk-joins-on-half` and `rebooted-disk-joins-on-half` are the old rule and parts of it.
 On real processes there are [the rebuild](../../testing/defects/seat-is-sold-twice-after-a-machine-was-rebuilt.py) and [the move](../../testing/defects/sale-is-called-aborted-after-a-coordinator-moved.py). [Some tests had demanded the old rule](../corrected-checks/joining-on-half.md).
+
+**Runs.** On six hosts and twelve, with empty disks and with copies, each script failed on 0.4, and then passed at least 16 times: 145 passes in all, and no failure. 3 more runs of the move on twelve hosts ended in their setup, on a crowded machine, and were not examined.
+Twice a machine joined on half under 0.4, every node was upgraded behind the same partition, and the second bad disk then sold nothing. An independent check repeated that in eight clusters, and found no second majority in 44 rounds of other faults.
+Of the 273 results beside `old-disks.rs`, 153 are from the present rules. The others, most of the exhaustive cases of three and five among them, were not run again. The peak was not timed, since no commit takes this path.
+
+**Two tests that showed nothing.** As first written, the simulator's move and its race for the generation passed with their mistakes planted. The catalog's log told the former holder of the move, and the successor was cut off too soon. Both now fail with them.
+
+**A lead.** In three of those eight clusters both holders of a shard's member kept running, where one should exit. Sales went on.
