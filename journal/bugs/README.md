@@ -531,3 +531,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [moved-hosts-address-cannot-be-used-again](moved-hosts-address-cannot-be-used-again.md): A new machine could not have the address that another had left
 - [restart-forgets-a-halt](restart-forgets-a-halt.md): A member that restarted counted a halt as served
 - [halted-leaders-earlier-word](halted-leaders-earlier-word.md): A halted leader's earlier word cost the newer disks
+- [two-copies-share-one-hold](two-copies-share-one-hold.md): Two copies of an archive shared one hold
+- [full-place-keeps-its-archiver-out](full-place-keeps-its-archiver-out.md): A full place kept out the archiver that would have pruned it

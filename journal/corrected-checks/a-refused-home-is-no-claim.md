@@ -6,4 +6,4 @@
 
 **Is it as strict?** A command that exits with 0 is still a claim, and so is that line for the zone that was asked for. Release 0.4 does both, and still fails.
 
-**Review.** None yet.
+**Review.** An independent review found it as strict for its bug: it fails on release 0.4, and passes now. It no longer catches a false "led at home" about the earlier home.

@@ -3,7 +3,7 @@
 set -uo pipefail
 cd "$(dirname "$0")/../.."
 status=0
-testing/defects/build-earlier.sh earlier obsolete released || exit 2
+testing/defects/build-earlier.sh earlier obsolete released previous || exit 2
 for script in testing/defects/*-*.py; do
     "$script" 2>&1 | tail -n 1 || status=1
 done

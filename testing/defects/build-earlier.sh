@@ -2,7 +2,7 @@
 # Builds earlier releases as target/NAME/ledgerline, for the scripts about upgrades. Without a name, it builds `earlier`.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-declare -A commits=([earlier]=f7c2f21 [obsolete]=372662da [released]=c05bddb9)
+declare -A commits=([earlier]=f7c2f21 [obsolete]=372662da [released]=c05bddb9 [previous]=e3bb3c84)
 source=$(mktemp -d)
 trap 'rm -rf "$source"' EXIT
 for name in "${@:-earlier}"; do

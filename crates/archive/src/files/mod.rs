@@ -97,18 +97,26 @@ impl<P: Place> Archive<P> {
         archive.check_cluster(&identity.cluster)?;
         archive.identity = Identity { id: archive.identity.id, ..identity };
         let here = archive.place.whereabouts()?;
+        let noted = archive.whereabouts.map(|it| Holder(it, archive.reader));
         // The original's archiver would move a shared hold on, and the log would be dropped before this one had it.
         if let Some((then, now)) = archive.whereabouts.zip(here)
             && then.name != now.name
             && then.number != now.number
         {
             archive.copied_from = Some(archive.reader);
-            archive.reader = xxh3_64_with_seed(&now.number.to_le_bytes(), archive.reader);
+            // The roots of two disks have the same number.
+            let both = [now.name, now.number].map(u64::to_le_bytes);
+            archive.reader = xxh3_64_with_seed(both.as_flattened(), archive.reader);
         }
         for name in IDENTITIES {
             let file = archive.identity.sealed_as(name, here.map(|it| Holder(it, archive.reader)));
-            if archive.place.get(name).await?.is_none_or(|it| it != file) {
-                archive.place.put(name, file).await?;
+            let found = archive.place.get(name).await?;
+            if found.as_ref().is_none_or(|it| *it != file) {
+                // A note of where it is can wait for the next start, and a full place must still be pruned.
+                let is_only_a_note = archive.copied_from.is_none()
+                    && found.is_some_and(|it| it == archive.identity.sealed_as(name, noted));
+                let written = archive.place.put(name, file).await;
+                written.or_else(|error| if is_only_a_note { Ok(()) } else { Err(error) })?;
             }
         }
         Ok(archive)

@@ -195,6 +195,57 @@ mod tests {
         assert_eq!(reader_of(&renamed).await, 7);
     }
 
+    /// The root of a disk, so that all have one inode.
+    struct Mounted {
+        place: Objects,
+        name: u64,
+        is_full: bool,
+    }
+
+    impl Place for Mounted {
+        fn whereabouts(&self) -> Result<Option<Whereabouts>> {
+            Ok(Some(Whereabouts { name: self.name, number: 2 }))
+        }
+        async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+            self.place.get(name).await
+        }
+        async fn put(&self, name: &str, content: Bytes) -> Result<()> {
+            anyhow::ensure!(!self.is_full, "no space left");
+            self.place.put(name, content).await
+        }
+        async fn create(&self, name: &str, content: Bytes) -> Result<bool> {
+            self.place.create(name, content).await
+        }
+        async fn list(&self, directory: &str) -> Result<Vec<String>> {
+            self.place.list(directory).await
+        }
+        async fn remove(&self, names: Vec<String>) -> Result<()> {
+            self.place.remove(names).await
+        }
+    }
+
+    #[tokio::test]
+    async fn copies_at_two_disks_roots_have_two_holds_and_a_full_one_opens_at_another_path() {
+        let identity = || {
+            let (id, cluster, retention) = (7, "shop".into(), Default::default());
+            ledgerline_archive::Identity { id, cluster, retention, is_secure: false }
+        };
+        let mut readers = Vec::new();
+        for name in [1, 2] {
+            let dir = tempfile::tempdir().unwrap();
+            let place = || Address::Directory(dir.path().into()).make().unwrap();
+            Archive::open_for(place(), identity()).await.unwrap();
+            let reader_at = async |name, is_full| {
+                let mounted = Mounted { place: place(), name, is_full };
+                Archive::open_for(mounted, identity()).await.map(|it| it.reader)
+            };
+            assert!(reader_at(name, true).await.is_err(), "a new number must be saved");
+            readers.push(reader_at(name, false).await.unwrap());
+            assert_eq!(reader_at(9, true).await.ok().as_ref(), readers.last());
+        }
+        assert!(readers[0] != readers[1] && !readers.contains(&7), "{readers:?}");
+    }
+
     #[tokio::test]
     async fn a_directory_stays_the_same_though_the_link_that_named_it_is_moved() {
         let [links, monday, tuesday] = [(); 3].map(|()| tempfile::tempdir().unwrap());

@@ -134,6 +134,27 @@ fn nor_if_their_answers_to_it_never_come() -> Result<()> {
     no_read_finds_the_seat_free(&mut script)
 }
 
+// Known issue: old-catalogs-snapshot-misses-a-sale
+#[test]
+#[should_panic(expected = "a read misses the sale")]
+fn nor_if_the_read_names_a_snapshot_that_it_has_just_taken() {
+    let mut script = return_to_the_first_machine(&[CATALOG, DECISION], &[]).unwrap();
+    script.hold(|(from, _), message| from > C2 && message.is_recollection());
+    script.run_for(ms(3_000));
+    let mut read = |snapshot, reads| match script.call(
+        C0,
+        Ask::Read(ReadRequest { snapshot, reads }),
+        ms(300),
+    ) {
+        Some(Response::Read(read)) => Some(read),
+        _ => None,
+    };
+    let Some(taken) = read(None, Vec::new()) else { return };
+    if let Some(found) = read(Some(taken.snapshot), vec![ops::get("block", "1")]) {
+        assert!(matches!(found.results[..], [Answer::Value(Some(_))]), "a read misses the sale");
+    }
+}
+
 /// The catalog has a leader long before the stores' answers come.
 #[test]
 fn nor_while_the_stores_answers_are_on_their_way() -> Result<()> {
