@@ -177,7 +177,12 @@ def end_the_failed_carts(cluster, client, lines):
 def finish_the_refunds(sale, client, lines):
     refunds = {op["key"]: op["partition"] for line in lines for op in ops_of(line, "doc.patch")}
     kept = [it for it in client.scan(seats.scan(BLOCK)) if it.value in refunds]
-    assert "returned" in [it.key for it in kept] and all(it.key in sale.freed for it in kept)
+    holders, robbed = {}, set()
+    for line in lines:
+        holders |= {op["key"]: op["value"] for op in ops_of(line, "kv.put")}
+        freed = [holders.pop(op["key"], None) for op in ops_of(line, "kv.delete")]
+        robbed.update(freed if json.loads(line)["id"] in sale.bad else [])
+    assert "returned" in [it.key for it in kept] and all(it.value in robbed for it in kept)
     for order in {it.value for it in kept}:
         if client.read(orders.get(refunds[order], order)).value["state"] == "paid":
             Shop(client, "gala", PRICE).refund(refunds[order], order)

@@ -22,8 +22,11 @@ It no longer tries a cut just after the sale, in which it would fail or pass by 
 **Review**, by a model that wrote none of this, from the diffs and from runs of the two scripts. It accepted the changes to the Rust tests and to `limits.py` as strict enough, though the two oracles of `rejoin::tests` are hard to check apart from the code.
 It agreed that the test of `power_cuts` was wrong, and noted that the expected failure has its old window only for six members, and with no coordinator that runs on. It found three faults in the scripts:
 
-| it found | what was done, with no second review |
+| it found | what was done |
 |---|---|
 | With the fix neither script sells before the network is whole, so its check of sales is empty. It asked for the move's demand of a sale to come back. | Each has `--majority`, with one host fewer cut off, and then demands sales. With half cut off the move sold nothing in 21 runs, so that demand could not come back there. |
 | The rebuild would not notice a rebuilt node that never started. | It requires that they run, and with `--majority` that the coordinator joins. |
 | The rebuild failed 2 times of 7 with "some group has no leader", when a rebuilt node had given way, and `status` did not ask the old one. | After the first sale on the whole network it switches off the old machine, and starts any successor that has exited. |
+
+A second review, by reading, found `--majority` and the checks of the rebuilt nodes stricter, and the changes to `forks` and `two_holders` as strict or stricter. It left three remarks, none of which is acted on yet:
+`all.sh` does not pass `--majority`, so its runs check no sale. The move demands only one sale of 40. And a successor that has exited is restarted without a look at whether it gave way or crashed.

@@ -19,4 +19,4 @@ It hid `timestamps-go-back` too, so `its_catalog_goes_on_beyond_the_sale_once_th
 - `that_of_all_holds_back_outcomes_until_any_one_is_back` brings back only the orders, and does not ask again for the id that was withheld.
 - `nor_one_that_was_aborted_while_every_store_was_down` now shows only that nothing is told.
 
-It saw the stand-in's first replacement. **The present one, and the two stricter scripts in `old_catalog`, have had no review yet.**
+It saw the stand-in's first replacement. A second review, by reading, accepted the present one, which has the original waits and limit, and found both scripts in `old_catalog` stricter.

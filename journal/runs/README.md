@@ -65,6 +65,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [The promises, on a default cluster of twelve](the-promises-on-twelve.md)
 - [Tuning, and the last checks](tuning-and-the-last-checks.md)
 - [The last timings, up to `945169bc`](the-last-timings.md)
+- [The first fixes after release 0.4, and the attempts to break them](first-fixes-after-e3bb3c84.md)
 
 Three of their results have not been explained or cured:
 

@@ -2,11 +2,13 @@
 
 use anyhow::{Result, bail, ensure};
 use ledgerline_model::export::StoreScan;
-use ledgerline_model::{Answer, Op, Query, Read, ReadRequest, ReadResponse, Timestamp, timer};
+use ledgerline_model::{
+    Answer, NodeId, Op, Query, Read, ReadRequest, ReadResponse, Timestamp, timer,
+};
 use ledgerline_protocol::{ReadPlan, Request, RequestId, Response};
 use ledgerline_sim::{clients::ops, ms};
 
-use crate::{C0, C2, Script};
+use crate::{C0, C1, C2, Script};
 
 pub fn first_rows(limit: u32) -> Query {
     Query::Store(StoreScan { part: 0, parts: 1, after: None, limit }.into())
@@ -21,12 +23,22 @@ pub fn cart(partition: &str, key: &str) -> Op {
 }
 
 fn scan(script: &mut Script, store: &str, snapshot: Option<Timestamp>) -> Result<ReadResponse> {
-    page(script, store, first_rows(2), snapshot)
+    page_through(script, C1, store, first_rows(2), snapshot)
+}
+
+pub fn page(
+    script: &mut Script,
+    store: &str,
+    query: Query,
+    snapshot: Option<Timestamp>,
+) -> Result<ReadResponse> {
+    page_through(script, C0, store, query, snapshot)
 }
 
 /// The history knows no such pages, so this goes past it.
-pub fn page(
+fn page_through(
     script: &mut Script,
+    gateway: NodeId,
     store: &str,
     query: Query,
     snapshot: Option<Timestamp>,
@@ -34,7 +46,7 @@ pub fn page(
     let request = ReadRequest { snapshot, reads: vec![Read { store: store.into(), query }] };
     let (plan, until) =
         (ReadPlan::new(&script.setup.topology, &request)?, script.now() + ms(6_000));
-    script.cluster.submit(C0, RequestId(1 << 40), Request::Read(plan), ms(5_000), ms(0));
+    script.cluster.submit(gateway, RequestId(1 << 40), Request::Read(plan), ms(5_000), ms(0));
     match script.cluster.run_until(until).and_then(|it| it.1).map(Response::decoded) {
         Some(Response::Read(response)) => Ok(response),
         other => bail!("{other:?}"),
