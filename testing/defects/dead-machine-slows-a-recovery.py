@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """After a power cut that kills one machine, sales must resume within 5 s on disks whose syncs take 180 ms.
+So must they if that machine comes back too.
 
-Each sync is delayed by `strace`. In the control that machine comes back too."""
+Each sync is delayed by `strace`. In the control it is dead, and syncs take 1 ms more."""
 
 import os
 import subprocess
@@ -44,7 +45,7 @@ class Six(Cluster):
 SPARES, SYNC_MS = 0, int(os.environ.get("SYNC_MS", 180))
 
 
-def story(*dead):
+def story(*dead, sync_ms=SYNC_MS):
     with Six() as cluster:
         require(wait_until(cluster.sells, 10), "nothing is sold")
         time.sleep(1)
@@ -62,7 +63,7 @@ def story(*dead):
             node.command = [
                 *strace,
                 "-e",
-                f"inject=fsync,fdatasync:delay_exit={SYNC_MS}ms",
+                f"inject=fsync,fdatasync:delay_exit={sync_ms}ms",
                 *node.command,
             ]
         cluster.restart(cluster.without(*dead))
@@ -73,17 +74,19 @@ def story(*dead):
         began = time.monotonic()
         wait_until(cluster.sells, 25)
         took = time.monotonic() - began
+        require(dead or took <= 8, f"with every machine back, {took:.1f} s is more than this bug explains")
         return took <= 5, f"a sale after {took:.1f} s"
 
 
 def check():
-    right, seen = story()
+    right, seen = story("coordinator-5", "seats-0a", sync_ms=1)
     require(right, f"control: {seen}")
     print(f"control: {seen}")
     return tally(
         "late recoveries",
-        [("one machine dead", *story("coordinator-5", "seats-0a")) for _ in range(3)],
+        [("every machine back", *story())]
+        + [("one machine dead", *story("coordinator-5", "seats-0a")) for _ in range(3)],
     )
 
 
-run(check)
+run(check, limit_s=100)
