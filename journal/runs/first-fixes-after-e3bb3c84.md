@@ -51,7 +51,7 @@ The price is in availability:
 ## CI
 
 Each stage now has a deadline, and CI checks for free disk. A known issue's script that reaches no verdict is tried three times, and then fails. The two scripts of the collapses are not run there, since each takes 15 GB and a quiet machine.
-The first whole run stopped at six broken links and a plant that did not compile. The second failed the test of a mass deletion, and an expected failure that another fix had ended. The third passed. The fourth failed on [a control that had always been at its limit](../corrected-checks/a-control-at-the-limit.md).
+The first whole run stopped at six broken links and a plant that did not compile. The second failed the test of a mass deletion, and an expected failure that another fix had ended. The third passed. The fourth failed on [a control that had always been at its limit](../corrected-checks/a-control-at-the-limit.md). In the fifth the baseline's PostgreSQL could not bind its port, which had been free since it was chosen. It is now held until the server listens.
 
 ## Older bugs
 

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::TcpListener;
 use std::os::unix::{fs::chown, process::CommandExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -122,7 +121,11 @@ impl Server {
 
     /// Returns once it has recovered and accepts connections.
     pub fn start(&mut self) -> Result<()> {
-        self.port = TcpListener::bind("127.0.0.1:0")?.local_addr()?.port();
+        // A socket that is bound and does not listen keeps the port from others, and not from the server.
+        let held = tokio::net::TcpSocket::new_v4()?;
+        held.set_reuseaddr(true)?;
+        held.bind(([127, 0, 0, 1], 0).into())?;
+        self.port = held.local_addr()?.port();
         let log = self.dir.join("log");
         let mut postgres = self.installation.command("postgres", &self.dir);
         postgres.args(["-D", "data", "-p", &self.port.to_string()]).stderr(File::create(&log)?);
