@@ -1,9 +1,7 @@
 # On a slow disk, an overload outlasts the pause that caused it
 
-**Open.** After one stoppage, commits can take a second or more, and a third of the buyers can still be giving up 40 s later, at a load that was carried before.
+After one stoppage, commits could take a second or more, and a third of the buyers could still be giving up 40 s later, at a load that was carried before.
 It takes coordinators that share a slow disk, and one application with the Rust client. No run lost data or gave a wrong answer.
-
-**What to do.** Give the coordinators disks of their own, or a quicker one. It can also end by itself.
 
 **Found by** an independent check of release 0.4 at its limits.
 
@@ -22,8 +20,7 @@ and one that small is always full, so the client stays with four. The coordinato
 
 In one run each, the script passed with the client held to two groups and the doubt patched out. With only the doubt patched out it failed, in four groups.
 
-**Ideas.** Spill over only while the coordinators say that they are not strained, or go back if it has not raised the rate served. Or have a fixed number of groups.
+**Fix.** The spill is deleted: the client uses as many groups as the coordinators name, however full their windows are.
 
-**Expected to fail:** `a_load_of_85_percent_is_carried_again_after_a_stoppage`, in `crates/client/src/simulated/stoppage.rs`. It has [the real client and simulated nodes](../the-client-in-the-simulator.md).
-From 5 to 15 s after the stoppage, four groups are in use where two were. It fails likewise without the doubt, and passes with both patches, or without the stoppage.
-It shows the spill, but not the whole collapse: its backlog still shrinks, and nobody gives up. CI does not run the script, which takes 15 GB.
+**Test.** `a_load_of_85_percent_is_carried_again_after_a_stoppage`, in `crates/client/src/simulated/stoppage.rs`. It has [the real client and simulated nodes](../the-client-in-the-simulator.md).
+With the spill, four groups were in use from 5 to 15 s after the stoppage, where two had been. CI does not run the script, which takes 15 GB.

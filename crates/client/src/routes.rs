@@ -23,8 +23,6 @@ use crate::{backlog::Kind, call::Call};
 /// A leader is slow if it lags twice as much as most leaders, and this many sweeps more. That is
 /// 40 to 60 ms, about what makes the cluster itself move a leader.
 const LAG_MARGIN: u32 = 3;
-/// Full windows spread new work over so many groups at most. Only the coordinators can tell if more would help.
-const MOST_SPILLED_OVER: usize = 4;
 
 /// What the driver tells the callers.
 pub struct Guide {
@@ -219,7 +217,7 @@ impl Routes {
 
     /// Picks the group for new work. Those that tie take turns.
     pub fn steer(&self, outstanding: &Outstanding) {
-        let open = self.open_groups(&outstanding.all);
+        let open = self.open_groups();
         let closed = &self.fit[open.len()..];
         let closed = &closed[..closed.partition_point(|it| !self.resting.contains(it))];
         self.guide.send_modify(|guide| {
@@ -238,19 +236,14 @@ impl Routes {
         named.get(named.len() / 2).copied()
     }
 
-    /// A group whose window is full does not count, so a surge spills over before any coordinator has
-    /// measured it. Nor does one with the leader of an earlier group, since the two would stop together.
-    /// It spills over at most as many again: if the shards or the machine are the limit, each group only adds load.
-    fn open_groups(&self, outstanding: &ByGroup<usize>) -> &[GroupId] {
+    /// A group with the leader of an earlier one does not count, since the two would stop together.
+    /// Full windows open no more: if the shards or a disk are the limit, each group only adds load.
+    fn open_groups(&self) -> &[GroupId] {
         let Some(needed) = self.needed() else { return &self.fit };
         let target = |at: usize| self.targets[self.fit[at]];
         let mut apart =
             (0..self.fit.len()).filter(|&at| (0..at).all(|it| target(it) != target(at)));
-        let has_room = |&at: &usize| outstanding[self.fit[at]] < self.windows[target(at)];
-        let most = (2 * needed).min(MOST_SPILLED_OVER).max(needed);
-        let last = apart.clone().take(most).filter(has_room).nth(needed - 1);
-        let last = last.or_else(|| apart.nth(most - 1));
-        last.map_or(&self.fit, |last| &self.fit[..=last])
+        apart.nth(needed - 1).map_or(&self.fit, |last| &self.fit[..=last])
     }
 
     fn choose(&mut self) {
@@ -391,8 +384,7 @@ pub mod tests {
     }
 
     #[test]
-    fn new_work_keeps_to_as_many_groups_as_are_needed_and_each_of_those_has_room_and_its_own_leader()
-     {
+    fn new_work_keeps_to_as_many_groups_as_are_needed_and_each_of_those_has_its_own_leader() {
         let mut file = topology().file().clone();
         let group = |first: usize| {
             (0..3).map(|seat: usize| file.nodes[(first + seat) % 4].name.clone()).collect()
@@ -419,13 +411,12 @@ pub mod tests {
         assert_eq!(last_open(&routes), 2, "or ends when its giver falls silent");
 
         routes.set_window(0, 9);
-        assert_eq!(last_open(&routes), 3, "a window is full");
-        routes.set_window(0, 10);
+        assert_eq!(last_open(&routes), 2, "a full window opens no other");
         routes.set_lag(1, LAG_MARGIN);
         assert_eq!(last_open(&routes), 3, "a leader is slow");
         routes.set_lag(1, 0);
         routes.set_resting(vec![GroupId(1)]);
-        assert_eq!(routes.open_groups(&ByGroup::default()), [2, 3].map(GroupId), "one rests");
+        assert_eq!(routes.open_groups(), [2, 3].map(GroupId), "one rests");
         routes.set_resting(Vec::new());
         assert_eq!(last_open(&routes), 2);
         routes.set_view(2, led_by([3, 1, 1, 2, 3]));
@@ -446,31 +437,13 @@ pub mod tests {
         routes.set_needed(2, 2);
         let open_after_lag_of = |coordinator| {
             routes.set_lag(coordinator, 5 * LAG_MARGIN);
-            Vec::from_iter(routes.open_groups(&ByGroup::default()).iter().map(|it| it.0))
+            Vec::from_iter(routes.open_groups().iter().map(|it| it.0))
         };
         assert_eq!([0, 1].map(open_after_lag_of), [[2, 3], [1, 2]]);
     }
 
     #[test]
-    fn a_surge_spills_over_no_more_groups_than_are_open() {
-        let mut file = topology().file().clone();
-        let group = |first: usize| {
-            (0..3).map(|seat: usize| file.nodes[(first + seat) % 4].name.clone()).collect()
-        };
-        file.decision_groups = (0..4).map(group).collect();
-        let guide = guide();
-        let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
-        routes.set_view(2, [3, 0, 1, 2, 3].map(|node| Some(NodeId(node))).into());
-        (0..4).for_each(|coordinator| routes.set_window(coordinator, 1));
-        for (needed, last) in [(1, 2), (2, 4), (3, 4)] {
-            routes.set_needed(2, needed);
-            routes.steer(&commits([0, 9, 8, 7, 6]));
-            assert_eq!(guide.borrow().next.0, last);
-        }
-    }
-
-    #[test]
-    fn full_windows_alone_never_take_new_work_beyond_four_groups() {
+    fn full_windows_open_no_more_groups() {
         let mut file = topology().file().clone();
         let (first, others) = (file.nodes[0].clone(), ["e", "f"].map(String::from));
         file.nodes.extend(others.map(|name| NodeEntry { name, ..first.clone() }));
@@ -483,9 +456,9 @@ pub mod tests {
         (0..6).for_each(|coordinator| routes.set_window(coordinator, 0));
         let open = [2, 3, 4, 5].map(|needed| {
             routes.set_needed(2, needed);
-            routes.open_groups(&ByGroup::default()).len()
+            routes.open_groups().len()
         });
-        assert_eq!(open, [4, 4, 4, 5]);
+        assert_eq!(open, [2, 3, 4, 5]);
     }
 
     #[test]

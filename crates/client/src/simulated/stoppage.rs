@@ -48,9 +48,7 @@ async fn a_load_of_85_percent_is_carried_with_no_stoppage() {
     is_carried(NEARLY_FULL, None).await;
 }
 
-// Known issue: overload-outlasts-a-pause-on-a-slow-disk
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "more groups stay in use")]
 async fn a_load_of_85_percent_is_carried_again_after_a_stoppage() {
     is_carried(NEARLY_FULL, Some(STOPPAGE)).await;
 }
