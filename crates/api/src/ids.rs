@@ -2,7 +2,7 @@
 //!
 //! An id's hash chooses its decision group, and one whose group is down waits for as long as that
 //! lasts. Nothing depends on an id that nobody has seen yet, so it is drawn again until its group has
-//! a leader and is one of the few that the load needs. HTTP clients that make their own are told in a
+//! a leader and is [open](Topology::open_groups). HTTP clients that make their own are told in a
 //! header which groups have leaders.
 
 use std::time::{Duration, SystemTime};
@@ -72,7 +72,7 @@ struct Choice {
     in_use: usize,
     /// Never all of those.
     avoided: Vec<GroupId>,
-    /// Those, and the ones that the load does not need.
+    /// Those, and the ones that are not open.
     closed: Vec<GroupId>,
 }
 

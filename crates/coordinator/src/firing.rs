@@ -243,5 +243,5 @@ fn open_groups(shared: &Shared) -> Vec<GroupId> {
     let leaders = shared.directory.live_leaders(&shared.topology);
     let groups = shared.topology.decision_groups_at(date_ms(shared)).iter().map(|group| group.id);
     let led = groups.filter(|group| leaders[usize::from(group.0)].is_some());
-    led.take(shared.open_groups.count(shared.clock.now).into()).collect()
+    led.take(shared.topology.open_groups()).collect()
 }

@@ -1,11 +1,10 @@
-//! What coordinators tell each other unasked: the latest timestamp and date, and how many groups the load needs.
+//! What coordinators tell each other unasked: the latest timestamp and date. And how one adapts to its machine.
 
 use std::{mem, time::Duration};
 
 use ledgerline_model::{NodeId, Timestamp};
-use ledgerline_protocol::{ToCoordinator, work};
+use ledgerline_protocol::ToCoordinator;
 
-use crate::shared::open_groups::{Fullness, Load};
 use crate::{Coordinator, Shared, decision::DecisionReplica, shared::cores};
 
 pub const REMINDER_PERIOD: Duration = Duration::from_millis(250);
@@ -43,13 +42,14 @@ impl Coordinator {
 
     /// The turn that has just ended took so much CPU time.
     pub fn record_turn(&mut self, cpu: Duration) {
-        self.thread_load.note_turn(work::spent() - self.spent_before, cpu);
+        self.thread_load.note_turn(cpu);
     }
 
-    pub(crate) fn ask_for_groups(&mut self) {
-        let Shared { open_groups, topology, tuning, clock, out, waves, cores, dates, .. } =
-            &mut self.shared;
-        let Some(thread_load) = self.thread_load.poll(*clock) else { return };
+    pub(crate) fn adapt_to_the_machine(&mut self) {
+        let Shared { topology, tuning, clock, waves, cores, .. } = &mut self.shared;
+        if !self.thread_load.poll(*clock) {
+            return;
+        }
         let contention = self.thread_load.contention();
         let outcomes = self.decision_replicas.here_mut().map(|it| mem::take(&mut it.new_outcomes));
         let outcomes = Vec::from_iter(outcomes);
@@ -63,21 +63,9 @@ impl Coordinator {
         waves.company = self.company.handle_period(busy_groups, busy, clock.now);
         *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
             .then_some(tuning.lent_entry_bytes);
-        let groups =
-            topology.decision_groups_at(dates.believed_ms().unwrap_or(clock.unix_ms)).len() as u16;
-        let are_all_open = open_groups.count(clock.now) >= groups;
-        self.sockets.handle_period(are_all_open, (busy, contention), tuning, clock.now);
+        self.sockets.handle_period((busy, contention), tuning, clock.now);
         let is_home =
             |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(self.me));
-        let has_rivals = topology.coordinators().iter().filter(|it| is_home(it)).count() > 1;
-        waves.has_rivals = has_rivals;
-        let leaders =
-            self.decision_replicas.here().filter_map(|it| it.fullness(tuning, contention));
-        let Some(fullness) = leaders.reduce(Fullness::max) else { return };
-        let load = Load { fullness, work: thread_load, busy, contention, has_rivals };
-        if let Some(count) = open_groups.handle_period(load, groups, clock.now) {
-            let coordinators = topology.coordinators().iter();
-            out.extend(coordinators.map(|&node| (node, ToCoordinator::WantsOpen(count).into())));
-        }
+        waves.has_rivals = topology.coordinators().iter().filter(|it| is_home(it)).count() > 1;
     }
 }

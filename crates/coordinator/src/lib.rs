@@ -8,7 +8,7 @@
 //! - The `catalog` issues the timestamps that the `stamper` asks for. The shards' `pledges` go with those
 //!   requests, to the `notary` on each of its nodes.
 //! - The `directory` remembers who leads each group, `dates` what the other clocks say, and
-//!   `detours` which links are cut or poor. `open_groups` says how many groups should take new ids.
+//!   `detours` which links are cut or poor.
 //!
 //! This file has a commit's way through them, and the turn. The other `messages`, the `gossip` between
 //! coordinators, changes of `membership` and `operating` the node each have their own.
@@ -38,7 +38,7 @@ use ledgerline_model::{GroupId, NodeId, Timestamp, Topology, layout::ClusterVers
 use ledgerline_protocol::distances::Reach;
 use ledgerline_protocol::{
     AttemptId, Clock, Every, LayoutMark, Message, Moment, Outbox, Reply, Request, RequestId,
-    Response, Tuning, work,
+    Response, Tuning,
 };
 use ledgerline_replica::Replica;
 use ledgerline_storage::Fault;
@@ -58,7 +58,6 @@ use self::shared::dates::Dates;
 use self::shared::detours::Detours;
 use self::shared::directory::Directory;
 use self::shared::listening::Listening;
-use self::shared::open_groups::OpenGroups;
 use self::shared::stamper::{Purpose, TimestampClient};
 use self::shared::stopwatch::Stopwatch;
 use self::shared::thread_load::ThreadLoad;
@@ -81,8 +80,6 @@ pub struct Coordinator {
     thread_load: ThreadLoad,
     sockets: Sockets,
     company: CompanyWatch,
-    /// The work meter when this turn began.
-    spent_before: work::Work,
 }
 
 impl Coordinator {
@@ -110,7 +107,7 @@ impl Coordinator {
             gateway: Gateway::new(first_number, &topology, &tuning),
             firing: Firing::new(),
             notary: Notary::default(),
-            thread_load: ThreadLoad::new(tuning.cores),
+            thread_load: ThreadLoad::default(),
             sockets: Sockets::default(),
             company: CompanyWatch::default(),
             shared: Shared {
@@ -123,7 +120,6 @@ impl Coordinator {
                 forgotten: LayoutMark::default(),
                 has_outgrown_its_beginning: false,
                 notebook: <_>::default(),
-                open_groups: OpenGroups::default(),
                 resolves: <_>::default(),
                 timestamp_client: TimestampClient::new(first_number),
                 tokens: Tokens::default(),
@@ -137,7 +133,6 @@ impl Coordinator {
             },
             stamped: VecDeque::new(),
             greeting: greeting::Greeting::new(),
-            spent_before: work::spent(),
             reminding: Every::new(gossip::REMINDER_PERIOD),
         }
     }
@@ -145,7 +140,6 @@ impl Coordinator {
     /// Begins a turn.
     pub fn set_clock(&mut self, clock: Clock) {
         self.shared.budget = Budget::new(&self.shared.tuning);
-        self.spent_before = work::spent();
         self.shared.clock = clock;
         self.shared.waves.has_sequels =
             self.shared.topology.layout().versions.active >= ClusterVersion::SEQUELS;
@@ -270,7 +264,7 @@ impl Coordinator {
         shared.directory.turn(&shared.topology, shared.clock.now, &mut shared.out);
         self.remind();
         self.greet_stores();
-        self.ask_for_groups();
+        self.adapt_to_the_machine();
         Ok(())
     }
 

@@ -143,11 +143,6 @@ impl Coordinator {
             (ToCoordinator::Flooded(group), None) if self.shared.topology.is_coordinator(from) => {
                 self.gateway.handle_flooded(group, self.shared.clock.now);
             }
-            (ToCoordinator::WantsOpen(count), None)
-                if usize::from(count) <= self.shared.topology.decision_groups().len() =>
-            {
-                self.shared.open_groups.handle_wanted(count, self.shared.clock.now);
-            }
             (ToCoordinator::WhatDate, Some(_)) if self.firing.has_room() => {
                 let date = self.shared.reached();
                 self.shared.out.extend(date.map(|it| (from, ToShard::DateReached(it).into())));

@@ -131,14 +131,26 @@ impl NodeEntry {
     }
 
     pub fn is_on_loopback(&self) -> bool {
-        let host = self.host().trim_matches(['[', ']']);
-        host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+        self.machine() == LOOPBACK
+    }
+
+    pub fn machine(&self) -> &str {
+        machine_at(self.host())
     }
 
     /// As far as their addresses show.
     pub fn shares_a_machine_with(&self, other: &Self) -> bool {
-        self.host() == other.host() || (self.is_on_loopback() && other.is_on_loopback())
+        self.machine() == other.machine()
     }
+}
+
+const LOOPBACK: &str = "localhost";
+
+/// A name that is the same for all the hosts that are known to be one machine.
+pub fn machine_at(host: &str) -> &str {
+    let is_loopback =
+        host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    if is_loopback { LOOPBACK } else { host }
 }
 
 impl ClusterFile {

@@ -359,6 +359,30 @@ fn new_decision_groups_get_idle_leaders_and_keep_to_the_zones() {
     assert_eq!(BTreeSet::from_iter(members.map(|it| grown.node(it).zone.clone())).len(), 3);
 }
 
+/// A coordinator on each of the hosts, and a group for all but one.
+fn with_many_groups(hosts: impl IntoIterator<Item = String>) -> Topology {
+    let nodes = Vec::from_iter(hosts.into_iter().enumerate().map(|(number, it)| node(number, &it)));
+    let catalog = Vec::from_iter(nodes.iter().map(|it| it.name.clone()));
+    let groups = vec![catalog.clone(); nodes.len() - 1];
+    Topology::new(ClusterFile { nodes, ..ClusterFile::of_groups(catalog, groups, Vec::new()) })
+        .unwrap()
+}
+
+#[test]
+fn as_many_groups_are_open_as_suit_the_coordinators_machines() {
+    let on = |machines| with_many_groups((0..12).map(|it| format!("host-{}", it % machines)));
+    assert_eq!([1, 3, 6, 12].map(|machines| on(machines).open_groups()), [3, 3, 5, 11]);
+    assert_eq!(with_many_groups((1..=12).map(|it| format!("127.0.0.{it}"))).open_groups(), 3);
+    assert_eq!(cluster("a a a").open_groups(), 1);
+}
+
+#[test]
+fn a_growth_opens_every_group_even_on_one_machine() {
+    let first = upgraded(&with_many_groups((0..12).map(|_| "localhost".into())));
+    let forming = grow(&first, 12).unwrap();
+    assert_eq!([&forming, &switched_at(&forming, 100)].map(Topology::open_groups), [3, 12]);
+}
+
 #[test]
 fn a_growth_is_refused_with_the_reason() {
     let problem = |result: Result<Topology, Invalid>| result.unwrap_err().problem;

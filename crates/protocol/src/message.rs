@@ -249,7 +249,7 @@ pub enum ToCoordinator {
         group: GroupId,
         count: u64,
     },
-    /// From a decision leader to every coordinator: its load needs so many groups to take new ids.
+    /// Ignored. A leader of release 0.4 sends it when its load needs so many groups to take new ids.
     WantsOpen(u16),
     Closing(crate::closing::AboutClosing),
     /// From a shard's leader that has timers. Answered with [`ToShard::DateReached`].

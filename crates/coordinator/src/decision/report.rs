@@ -2,7 +2,7 @@
 
 use ledgerline_model::Timestamp;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
-use ledgerline_protocol::{Moment, Tuning, work};
+use ledgerline_protocol::{Moment, work};
 use ledgerline_storage::{Fault, Job};
 
 use super::DecisionReplica;
@@ -10,28 +10,11 @@ use crate::decision::clearance::roll_call::RollCall;
 use crate::decision::heads::Records;
 use crate::decision::leader::DecisionLeader;
 use crate::decision::outcomes::Record;
-use crate::shared::{open_groups::Fullness, thread_load::CROWDED};
 
 impl DecisionReplica {
     /// How many attempts are in progress here.
     pub fn attempts(&self) -> usize {
         self.decision_leader.as_ref().map_or(0, DecisionLeader::attempts)
-    }
-
-    /// How near a leader is to the first of its bounds that more groups would relieve: on its log's
-    /// speed, its feeds and its attempts. At one, transactions wait. `None` unless it leads.
-    ///
-    /// Attempts also pile up behind slow shards, and on a machine that is short of cores. Each further group
-    /// would make those worse, so then only the feeds count: a commit for which they have no room is refused.
-    pub fn fullness(&self, tuning: &Tuning, contention: f64) -> Option<Fullness> {
-        let leader = self.decision_leader.as_ref()?;
-        let (throttled, feeds) = (leader.load.throttled(), leader.load.fullness_of_feeds());
-        let sync = self.replica.recent_write();
-        if contention >= CROWDED || throttled.iter().any(|&it| it != self.replica.group()) {
-            return Some(Fullness { queues: 0.0, feeds, sync });
-        }
-        let attempts = leader.attempts() as f64 / tuning.attempts as f64;
-        Some(Fullness { queues: f64::from(!throttled.is_empty()).max(attempts), feeds, sync })
     }
 
     pub fn parked(&self) -> usize {

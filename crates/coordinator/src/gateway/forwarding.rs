@@ -17,7 +17,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use ledgerline_protocol::timing::{ADMISSION_WAIT, PROBE_AFTER};
+use ledgerline_protocol::timing::PROBE_AFTER;
 use ledgerline_protocol::{Moment, Tuning};
 
 use crate::shared::budget::cost;
@@ -43,8 +43,6 @@ pub struct Forwarding {
     read: u64,
     last_ping: Moment,
     spares_until: Moment,
-    /// When the first call began that was offered after the leader's last response.
-    unanswered_since: Option<Moment>,
     /// The numbers of the calls that are held, by [`Kind`], and when each began.
     held: [BTreeMap<u64, Moment>; 2],
 }
@@ -59,12 +57,11 @@ impl Forwarding {
     pub fn new(tuning: &Tuning) -> Self {
         let most = (TURNS * tuning.turn_work / cost::STEP).max(LEAST);
         let (sent, pinged, read, last_ping, spares_until, held) = Default::default();
-        Self { most, sent, pinged, read, last_ping, spares_until, unanswered_since: None, held }
+        Self { most, sent, pinged, read, last_ping, spares_until, held }
     }
 
     /// Returns true if the call's request may be sent now. Otherwise it is held.
     pub fn offer(&mut self, number: u64, kind: Kind, began: Moment) -> bool {
-        self.unanswered_since.get_or_insert(began);
         let may_go = self.has_room() && !self.holds_any();
         if may_go {
             self.sent += 1;
@@ -130,15 +127,6 @@ impl Forwarding {
         now < self.spares_until && age < OVERDUE
     }
 
-    pub fn note_response(&mut self) {
-        self.unanswered_since = None;
-    }
-
-    /// Whether the group has stopped answering so lately that the directory cannot have missed it yet.
-    pub fn has_just_stopped(&self, now: Moment) -> bool {
-        self.unanswered_since.is_some_and(|it| (PROBE_AFTER..ADMISSION_WAIT).contains(&(now - it)))
-    }
-
     /// The echo may be an old one, or even from before this node restarted.
     pub fn handle_echo(&mut self, count: u64) {
         self.read = self.read.max(count.min(self.pinged));
@@ -162,19 +150,6 @@ mod tests {
         let mut forwarding = Forwarding::new(&Tuning { turn_work: 1, ..Tuning::default() });
         assert!((0..LEAST).all(|number| forwarding.offer(number, Kind::Other, NOW)));
         forwarding
-    }
-
-    #[test]
-    fn a_group_has_stopped_only_while_it_owes_a_response() {
-        let (mut forwarding, later) =
-            (Forwarding::new(&Tuning::default()), Moment(0) + PROBE_AFTER);
-        assert!(!forwarding.has_just_stopped(later));
-        forwarding.offer(1, Kind::Other, Moment(0));
-        assert!(!forwarding.has_just_stopped(Moment(1)));
-        forwarding.offer(2, Kind::Other, later);
-        assert!(forwarding.has_just_stopped(later));
-        forwarding.note_response();
-        assert!(!forwarding.has_just_stopped(later));
     }
 
     #[test]

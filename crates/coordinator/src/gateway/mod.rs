@@ -98,14 +98,8 @@ impl Gateway {
         let work = match request {
             Request::Leaders => {
                 let leaders = shared.directory.live_leaders(&shared.topology);
-                // While a group may be down, it should get the least share of new ids that it can.
-                let now = shared.clock.now;
-                let is_in_doubt = self.forwarding.values().any(|it| it.has_just_stopped(now));
-                let open = if is_in_doubt {
-                    self.forwarding.len() as u16
-                } else {
-                    shared.open_groups.count(now)
-                };
+                let open =
+                    u16::try_from(shared.topology.open_groups()).expect("groups are numbered so");
                 return self.responses.push((client, Response::Leaders(leaders, open)));
             }
             Request::Read(plan) => Work::Stamp(plan),
@@ -148,9 +142,6 @@ impl Gateway {
         shared: &mut Shared,
     ) {
         let Some(call) = self.calls.get(id.0) else { return };
-        if let Some((group, _)) = call.work.forwarded_as(&shared.topology) {
-            self.forwarding.get_mut(&group).expect("it decides").note_response();
-        }
         let response = match (&call.work, response) {
             (Work::Forward(Request::Admin(node, _)), response) if *node == from => response,
             (Work::Forward(Request::Admin(..)) | Work::Stamp(_) | Work::Read { .. }, _)

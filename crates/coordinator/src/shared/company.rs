@@ -10,7 +10,7 @@ use ledgerline_protocol::Moment;
 
 use super::cores::Debounced;
 
-/// More than the clients' windows or full feeds open. The leaders of fewer are busy with their own work.
+/// The leaders of fewer are busy with their own work.
 const MANY_GROUPS: usize = 5;
 /// Long ticks take a thread from the first share of its time to a little above the second.
 const FULL: f64 = 0.8;

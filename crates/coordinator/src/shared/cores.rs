@@ -74,7 +74,7 @@ pub fn is_worth_lending(is_lending: bool, busy: f64, contention: f64, tuning: &T
 }
 
 /// The same for a thread that serves the sockets. That takes about half of the core thread's work, but costs every
-/// message two wake-ups. So it is the last resort, once no other group is left to open.
+/// message two wake-ups. So it is the last resort.
 fn is_worth_a_network_thread(has_one: bool, busy: f64, contention: f64, tuning: &Tuning) -> bool {
     let (least_busy, slack) = if has_one { (0.25, 2.0) } else { (0.75, 1.0) };
     tuning.cores >= CORES_FOR_A_NETWORK_THREAD && busy >= least_busy && contention < ROOMY * slack
@@ -115,15 +115,9 @@ impl Sockets {
         self.apart.is_on()
     }
 
-    pub fn handle_period(
-        &mut self,
-        are_all_open: bool,
-        (busy, contention): (f64, f64),
-        tuning: &Tuning,
-        now: Moment,
-    ) {
+    pub fn handle_period(&mut self, (busy, contention): (f64, f64), tuning: &Tuning, now: Moment) {
         let were_apart = self.are_apart();
-        let is_better_apart = (were_apart || are_all_open && now >= self.stay_until)
+        let is_better_apart = (were_apart || now >= self.stay_until)
             && is_worth_a_network_thread(were_apart, busy, contention, tuning);
         let waits = [SOCKETS_LEAVE_AFTER, SOCKETS_RETURN_AFTER];
         let have_returned = !self.apart.after(is_better_apart, waits, now) && were_apart;
@@ -143,7 +137,7 @@ mod tests {
         let (mut sockets, tuning) = (Sockets::default(), Tuning { cores: 8, ..Tuning::default() });
         Vec::from_iter((0..1_200).filter(|&it| {
             let before = sockets.are_apart();
-            sockets.handle_period(true, load(it, before), &tuning, Moment(0) + PERIOD * it);
+            sockets.handle_period(load(it, before), &tuning, Moment(0) + PERIOD * it);
             sockets.are_apart() != before
         }))
     }

@@ -15,7 +15,6 @@ pub mod keyed;
 pub mod listening;
 pub mod notebook;
 pub mod numbered;
-pub mod open_groups;
 pub mod resolves;
 pub mod stamper;
 pub mod stopwatch;
@@ -33,7 +32,7 @@ use ledgerline_protocol::{
 
 use self::listening::Listening;
 use self::{budget::Budget, cores::Cores, dates::Dates, detours::Detours, directory::Directory};
-use self::{open_groups::OpenGroups, stamper::TimestampClient, tokens::Tokens, waves::Waves};
+use self::{stamper::TimestampClient, tokens::Tokens, waves::Waves};
 
 /// What every part of the node uses.
 pub struct Shared {
@@ -54,7 +53,6 @@ pub struct Shared {
     /// The decision groups' logs are too long to be kept for the change feed unasked. So no group need keep its beginning.
     pub has_outgrown_its_beginning: bool,
     pub notebook: notebook::Notebook,
-    pub open_groups: OpenGroups,
     pub resolves: resolves::Gathering,
     pub timestamp_client: TimestampClient,
     pub tokens: Tokens,

@@ -58,11 +58,6 @@ impl FeedBudget {
         fits
     }
 
-    /// How much is taken of the half that is for whoever needs it. At one, commits are refused.
-    pub fn fullness(&self) -> f64 {
-        self.excess as f64 / (self.half * 3 / 4) as f64
-    }
-
     pub fn note_dropped(&mut self, shard: GroupId, bytes: usize, now: Moment) {
         self.moved[shard] = now;
         self.give_back(shard, bytes);

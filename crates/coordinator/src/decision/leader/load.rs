@@ -299,10 +299,6 @@ impl Load {
         self.parked
     }
 
-    pub fn fullness_of_feeds(&self) -> f64 {
-        self.feeds.fullness()
-    }
-
     fn add(&mut self, charge: Charge) -> Charge {
         self.ids += 1;
         self.bytes += charge.bytes;
