@@ -20,6 +20,7 @@ from limits_rig import Rig, SharedDisk, Trickle, checkouts, watch
 
 BUYERS, OTHERS, SYNCS = 22_000, 150, 4_000  # each a second
 STOPPAGE_S, RECOVERY_S = 5.5, 25
+ELEVEN_GROUPS = "coordinators=12,groups=11,seats=2,payments=2,orders=2"
 
 
 def after_a_stoppage(rig, seconds):
@@ -29,7 +30,7 @@ def after_a_stoppage(rig, seconds):
 
 
 def check():
-    with SharedDisk() as disk, Rig("--shape", "medium", tmpfs_gb=14) as rig:
+    with SharedDisk() as disk, Rig("--shape", ELEVEN_GROUPS, "--coordinator-replicas", "12", tmpfs_gb=14) as rig:
         rig.bench(checkouts([(2, BUYERS // 3), (150, BUYERS)]))
         disk.limit(SYNCS)
         time.sleep(5)

@@ -17,7 +17,7 @@ SHARD = "seats-0a"
 
 
 def story(fate):
-    site = Site("--coordinators", "12", "--spares", "0", "--insecure")
+    site = Site("--coordinators", "12", "--decision-groups", "11", "--spares", "0", "--insecure")
     site.init[2] = ",".join(site.host(number) for number in range(1, 13))
     with site:
         site.form()

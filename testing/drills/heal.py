@@ -149,6 +149,7 @@ def drill(cluster: Cluster, binary: Path, rate: int) -> dict[str, Any]:
         ",".join(hosts[:7]),
         "--coordinators=5",
         "--coordinator-replicas=5",
+        "--decision-groups=4",
         *stores,
     )
     # Applications keep the file that they were given.

@@ -50,7 +50,8 @@ class Stretched(Cluster):
 
     def stretch(self, round_trips_ms: list[float], coordinators: int, homes: str) -> None:
         hosts = ",".join(f"127.0.1.{at + 1}@{REGIONS[at % 3]}" for at in range(coordinators))
-        options = [f"--coordinators={coordinators}", "--spares=0", *STORES]
+        options = [f"--coordinators={coordinators}", f"--decision-groups={coordinators - 1}"]
+        options += ["--spares=0", *STORES]
         self.run("init", "--insecure", "--hosts", hosts, *options, *["--home", homes] * bool(homes))
         text = (self.directory / "cluster.toml").read_text()
         nodes = re.findall(NODE, text)

@@ -27,9 +27,10 @@ pub struct Args {
 enum Action {
     /// Add decision groups while sales go on, and wait until they take ids. It can be interrupted and repeated
     ///
-    /// Every id keeps its outcome, and clients need no change. Groups cannot be removed again.
+    /// Every id keeps its outcome, and clients need no change. Groups cannot be removed again, and
+    /// all of them take new ids from then on.
     Grow {
-        /// How many there are to be. `init` gives twelve coordinators 11
+        /// How many there are to be. More than one for each of the coordinators' machines seldom help
         count: usize,
         #[command(flatten)]
         cluster: ClusterArg,

@@ -4,13 +4,18 @@
 use std::time::Duration;
 
 use ledgerline_chaos::Plan;
-use ledgerline_local::Shape;
+use ledgerline_local::{Layout, Shape};
 
 #[test]
 fn seven_of_twelve_coordinators_sell_and_resolve_within_five_seconds() -> anyhow::Result<()> {
+    let as_on_twelve_machines = Layout { decision_groups: 11, ..Shape::Medium.layout() };
+    [Shape::Custom(as_on_twelve_machines), Shape::Medium].into_iter().try_for_each(run)
+}
+
+fn run(shape: Shape) -> anyhow::Result<()> {
     ledgerline_chaos::run_without_minorities(&Plan {
         binary: env!("CARGO_BIN_EXE_ledgerline").into(),
-        shape: Shape::Medium,
+        shape,
         seed: 12,
         // One round, which has every fault.
         duration: Duration::from_secs(10),

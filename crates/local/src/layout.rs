@@ -5,7 +5,7 @@ use std::{collections::HashSet, net::Ipv6Addr, str::FromStr};
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use ledgerline_model::cluster::{ClusterFile, Members, NodeEntry, Retention, StoreEntry};
-use ledgerline_model::{Membership, StoreKind, Topology};
+use ledgerline_model::{Membership, StoreKind, Topology, groups_that_suit};
 
 /// A decision leader drives every commit of its group, and its thread is the first to fill. It counts
 /// as this many followers: enough, at twelve coordinators and four groups, to follow no decision group.
@@ -44,21 +44,25 @@ pub struct Host {
 }
 
 impl Layout {
-    /// What is chosen for this many coordinators on this many hosts. See `journal/decision-groups.md`.
+    /// What is chosen for this many coordinators on this many hosts, which are so many machines.
+    /// An application's own ids keep every group busy, and none can be removed. So there are no more than suit those.
     pub fn usual(
         coordinators: usize,
-        hosts: usize,
-        replicas: Option<usize>,
+        [hosts, machines]: [usize; 2],
+        coordinator_replicas: usize,
         stores: Vec<StoreLayout>,
     ) -> Self {
-        let leaders = coordinators.min(hosts);
-        let coordinator_replicas =
-            replicas.unwrap_or(if leaders >= 5 { leaders.min(Membership::MOST) } else { 3 });
-        // With fewer, some coordinators would be in no group of three.
-        let fewest = coordinators / 3;
-        // Each host leads one group, or the catalog. A group takes ids only while the load needs it.
-        let decision_groups = leaders.saturating_sub(1).max(fewest);
+        // The catalog has a leader's host to itself too.
+        let led_apart = coordinators.min(hosts).saturating_sub(1);
+        // With fewer, some coordinators would be in no group.
+        let fewest = coordinators.checked_div(coordinator_replicas).unwrap_or_default();
+        let decision_groups = groups_that_suit(machines).min(led_apart).max(fewest);
         Self { coordinators, coordinator_replicas, decision_groups, stores, main_zone: None }
+    }
+
+    /// The same on one machine, where each process stands in for a host.
+    pub fn local(coordinators: usize, replicas: usize, stores: Vec<StoreLayout>) -> Self {
+        Self::usual(coordinators, [coordinators, 1], replicas, stores)
     }
 
     pub fn nodes(&self) -> usize {
@@ -369,6 +373,10 @@ mod tests {
         "groups=4,seats=17,payments=17,orders=16".parse().unwrap()
     }
 
+    fn eleven_groups(replicas: usize) -> Layout {
+        Layout::usual(12, [12, 12], replicas, Shape::Brambleway.layout().stores)
+    }
+
     fn full_size(hosts: &[Host], coordinator_hosts: &[Host]) -> Result<ClusterFile> {
         let address = |host: &Host| host.name.clone();
         four_groups().layout().cluster_file("id".into(), hosts, coordinator_hosts, address)
@@ -447,7 +455,7 @@ mod tests {
 
     #[test]
     fn the_leaders_that_get_new_ids_first_follow_neither_each_other_nor_the_catalog() {
-        let layout = Shape::Brambleway.with_coordinator_replicas(Some(5)).layout();
+        let layout = eleven_groups(5);
         let file = layout.cluster_file("id".into(), &hosts(12, 1), &[], |it| it.name.clone());
         let ClusterFile { decision_groups, catalog, .. } = file.unwrap();
         let replicas = decision_groups[..4].iter().flatten().chain(&catalog).counts();
@@ -456,18 +464,21 @@ mod tests {
 
     #[test]
     fn groups_of_twelve_have_every_coordinator_and_each_its_own_leader_and_successor() {
-        for count in [3, 12, 54] {
-            let layout = Shape::Brambleway.layout();
+        let layouts = [eleven_groups(12), Shape::Brambleway.layout()];
+        for (count, layout) in itertools::iproduct!([3, 12, 54], layouts) {
             let file =
                 layout.cluster_file("id".into(), &hosts(count, 3), &[], |it| it.name.clone());
             let topology = Topology::new(file.unwrap()).unwrap();
             let groups = topology.coordinator_groups();
-            assert_eq!((topology.coordinators().len(), groups.len()), (12, 12));
+            assert_eq!(
+                (topology.coordinators().len(), groups.len()),
+                (12, layout.decision_groups + 1)
+            );
             assert!(groups.iter().all(|group| group.members.len() == 12));
             for seat in [0, 1] {
                 assert!(groups.iter().map(|group| group.members[seat]).all_unique());
             }
-            let busy = topology.decision_groups()[..4].iter().flat_map(|it| &it.members[..2]);
+            let busy = topology.decision_groups().iter().take(4).flat_map(|it| &it.members[..2]);
             assert!(busy.chain(&topology.group(Topology::CATALOG).members[..2]).all_unique());
         }
     }

@@ -4,7 +4,8 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use anyhow::{Result, bail, ensure};
 use itertools::{Itertools, iproduct};
-use ledgerline_model::{Membership, Topology, cluster::ClusterFile};
+use ledgerline_model::cluster::{ClusterFile, machine_at};
+use ledgerline_model::{Membership, Topology};
 
 use crate::{Host, Layout, StoreLayout, Survival};
 
@@ -49,7 +50,9 @@ impl Wishes {
     /// The layouts that grant the wishes. Of two that are as safe, the earlier is better.
     fn candidates(&self) -> Vec<Layout> {
         let own = self.coordinator_hosts.len();
-        let hosts = if own == 0 { self.hosts.len() } else { own };
+        let homes = if own == 0 { &self.hosts } else { &self.coordinator_hosts };
+        let (hosts, machines) =
+            (homes.len(), homes.iter().unique_by(|it| machine_at(&it.name)).count());
         // Only groups of all the coordinators go on with any majority of them.
         let usual = if own == 0 { USUAL_COORDINATORS } else { own };
         let widest = self.coordinators.unwrap_or(usual).min(hosts).clamp(5, Membership::MOST);
@@ -65,7 +68,7 @@ impl Wishes {
         let mut layouts = Vec::new();
         for (size, wanted, main_zone) in iproduct!(sizes, [own, 0], main_zones) {
             let coordinators = self.coordinators.unwrap_or(wanted.max(size));
-            let usual = Layout::usual(coordinators, hosts, Some(size), self.stores.clone());
+            let usual = Layout::usual(coordinators, [hosts, machines], size, self.stores.clone());
             // Uneven zones can leave a coordinator out of the usual groups, but not if each leads one.
             for groups in [usual.decision_groups, coordinators.saturating_sub(1)] {
                 layouts.push(Layout {

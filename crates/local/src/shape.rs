@@ -15,7 +15,7 @@ pub enum Shape {
     /// 3 coordinators and 9 store nodes.
     #[default]
     Small,
-    /// 12 and 18. Twelve coordinators get the groups that `init` gives them on twelve hosts.
+    /// 12 and 18. Twelve coordinators get the groups that `init` gives them on one machine.
     Medium,
     /// 12 and 150.
     Brambleway,
@@ -28,8 +28,8 @@ impl Shape {
     pub fn layout(&self) -> Layout {
         match self {
             Self::Small => layout(3, 2, [1, 1, 1]),
-            Self::Medium => Layout::usual(12, 12, None, stores([2, 2, 2])),
-            Self::Brambleway => Layout::usual(12, 12, None, stores([17, 17, 16])),
+            Self::Medium => Layout::local(12, 12, stores([2, 2, 2])),
+            Self::Brambleway => Layout::local(12, 12, stores([17, 17, 16])),
             Self::Custom(layout) => layout.clone(),
         }
     }
@@ -43,9 +43,7 @@ impl Shape {
         };
         let coordinators = layout.coordinators.max(size);
         Self::Custom(match self {
-            Self::Medium | Self::Brambleway => {
-                Layout::usual(coordinators, 12, replicas, layout.stores)
-            }
+            Self::Medium | Self::Brambleway => Layout::local(coordinators, size, layout.stores),
             _ => Layout { coordinators, coordinator_replicas: size, ..layout },
         })
     }
@@ -109,6 +107,7 @@ impl fmt::Display for Shape {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Wishes;
 
     #[test]
     fn shapes_parse_to_their_sizes() {
@@ -133,7 +132,18 @@ mod tests {
         for shape in [Shape::Medium, Shape::Brambleway] {
             for replicas in [None, Some(3), Some(5), Some(12)] {
                 let layout = shape.clone().with_coordinator_replicas(replicas).layout();
-                assert_eq!(layout, Layout::usual(12, 12, replicas, layout.stores.clone()));
+                let hosts = (1..=12).map(|it| format!("127.0.0.{it}").parse().unwrap());
+                let wishes = Wishes {
+                    coordinator_hosts: hosts.collect(),
+                    hosts: ["a", "b", "c"].map(|it| it.parse().unwrap()).into(),
+                    stores: layout.stores,
+                    coordinator_replicas: replicas,
+                    base_port: 7400,
+                    ..Wishes::default()
+                };
+                let file = wishes.plan("id").unwrap().file;
+                let planned = (file.decision_groups.len(), file.catalog.len());
+                assert_eq!((layout.decision_groups, layout.coordinator_replicas), planned);
             }
         }
     }

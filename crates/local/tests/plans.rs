@@ -237,13 +237,28 @@ fn keys_can_be_made_whatever_the_stores_are_called() {
     ledgerline_security::issue(&Topology::new(file).unwrap(), &keys, None).unwrap();
 }
 
+#[test]
+fn the_groups_suit_the_machines_and_are_led_apart_and_all_open() {
+    let groups = |network: &str, count: usize| {
+        let coordinator_hosts = hosts(&(1..=count).map(|it| format!("{network}.{it}")).join(","));
+        let wishes = Wishes { hosts: hosts("x,y,z"), coordinator_hosts, ..wishes("", "") };
+        let topology = Topology::new(wishes.plan("id").unwrap().file).unwrap();
+        let groups = topology.coordinator_groups();
+        assert!(groups.iter().map(|it| topology.node(it.members[0]).host()).all_unique());
+        assert_eq!(topology.open_groups(), groups.len() - 1);
+        topology.open_groups()
+    };
+    assert_eq!([3, 5, 6, 12].map(|count| groups("192.0.2", count)), [2, 4, 5, 11]);
+    assert_eq!([3, 5, 6, 12].map(|count| groups("127.0.0", count)), [2, 3, 3, 3]);
+}
+
 /// A local restore has as many coordinators as the old cluster, which may have been given any number.
 #[test]
 fn any_number_of_coordinators_has_a_usual_layout() {
     for size in [3].into_iter().chain(5..=12) {
         for count in size..=40 {
             let stores = wishes("", "").stores;
-            let layout = ledgerline_local::Layout::usual(count, count, Some(size), stores);
+            let layout = ledgerline_local::Layout::local(count, size, stores);
             let hosts = hosts(&(0..layout.nodes()).join(","));
             let file = layout.cluster_file("id".into(), &hosts, &[], |_| String::new());
             file.unwrap_or_else(|error| panic!("{count} in groups of {size}: {error}"));

@@ -243,8 +243,6 @@ fn shape_for(old: &layout::Layout, shape: Option<&Shape>) -> Shape {
     let coordinators = old.nodes.iter().filter(|it| it.pool == Pool::Coordinators).count();
     Shape::Custom(match wished {
         Some(wished) => Layout { stores, ..wished },
-        None => {
-            Layout::usual(coordinators, coordinators, Some(old.groups[0].members.len()), stores)
-        }
+        None => Layout::local(coordinators, old.groups[0].members.len(), stores),
     })
 }
