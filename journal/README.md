@@ -160,6 +160,7 @@ The code of a design that lost is often a patch beside its page.
 - [A lighter decision leader](a-lighter-leader.md), and [what is left of it](what-a-leader-still-costs.md)
 - [Fewer wake-ups](fewer-wake-ups.md)
 - [Opening only the decision groups that the load needs](open-groups.md)
+- [A fixed number of decision groups](a-fixed-number-of-groups.md)
 - [Pacing by distance and by cores](pacing-by-distance-and-cores.md)
 - [Bundles for the slowest follower](bundling.md)
 - [Dozing through ticks](dozing.md)

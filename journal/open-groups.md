@@ -1,5 +1,7 @@
 # Opening only the decision groups that the load needs
 
+This has been replaced by [a fixed number of groups](a-fixed-number-of-groups.md).
+
 **Problem.** `brambleway` has eleven decision groups, and new ids were spread over all of them. Each busy group sends a wave to fifty shards and syncs on five disks,
 however few commits it carries. The servers used 8.8 cores at 10,000 checkouts a second, and 11.5 at 41,000. A prototype whose client kept to three groups saved a tenth
 of the CPU at 20,000 a second and halved the p99, but the peak needs four or five.

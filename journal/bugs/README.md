@@ -533,3 +533,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [halted-leaders-earlier-word](halted-leaders-earlier-word.md): A halted leader's earlier word cost the newer disks
 - [two-copies-share-one-hold](two-copies-share-one-hold.md): Two copies of an archive shared one hold
 - [full-place-keeps-its-archiver-out](full-place-keeps-its-archiver-out.md): A full place kept out the archiver that would have pruned it
+- [slow-commits-keep-all-groups-open](slow-commits-keep-all-groups-open.md): Slow commits kept all eleven decision groups open

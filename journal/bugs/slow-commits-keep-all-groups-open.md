@@ -1,9 +1,7 @@
 # Slow commits keep all eleven decision groups open
 
-**Open.** After one stoppage, commits can stay several times slower for as long as the load lasts, and buyers can give up while cores are idle. It was seen with coordinators that share a machine,
+After one stoppage, commits could stay several times slower for as long as the load lasted, and buyers gave up while cores were idle. It was seen with coordinators that share a machine,
 the Rust client, and a second application that sends sparse commits through all the coordinators. No run lost data or gave a wrong answer.
-
-**What to do.** Stop the second application for a few seconds. That ended it in the one run that tried.
 
 **Found by** an independent check of release 0.4 at its limits.
 
@@ -25,8 +23,9 @@ With `is_in_doubt` patched to false, one run of the script stayed in two groups,
 When the second application stopped, they rose to about 31,000. With 6 or 15 shards, a lack of cores alone did not hold the state.
 So this is probably why [buyers gave up for seven minutes](../runs/the-promises-on-twelve.md#what-failed-at-08-of-the-peak) in a run whose recorder sent such commits, but that run has not been repeated.
 
-**Ideas.** Name the silent group apart from the count. Or judge silence by the gateway's own replica, which hears the leader, and not by the age of one call. A fixed number of groups would end [its twin](overload-outlasts-a-pause-on-a-slow-disk.md) too.
+**Fix.** The doubt is gone, and so is opening by load: [the number of groups is fixed](../a-fixed-number-of-groups.md).
+The Rust client had one more way to add a group, which the tests then showed. Where the elections after a stoppage left two open groups with one leader, it opened another beside them. That rule is gone too.
 
-**Expected to fail:** `two_applications_are_carried_again_after_a_stoppage`, in `crates/client/src/simulated/stoppage.rs`. It has [the real client and simulated nodes](../the-client-in-the-simulator.md), with the script's disk and a twentieth of its buyers.
-From 5 to 15 s after the stoppage, eleven groups are in use, and the median wait is 257 ms where it was 65. Nobody gives up there. It passes with that patch, without the stoppage, and without the second application.
-CI does not run the script, which takes eight cores and 15 GB.
+**Tests.** `open_groups::a_commit_that_keeps_a_gateway_waiting_opens_no_groups` in the simulator's scripts, and `two_applications_are_carried_again_after_a_stoppage` in `crates/client/src/simulated/stoppage.rs`.
+The second has [the real client and simulated nodes](../the-client-in-the-simulator.md), with the script's disk and a twentieth of its buyers. From 5 to 15 s after the stoppage, it had eleven groups in use and a median wait of 257 ms, where that had been 65.
+It now has three groups and 95 ms, as before the stoppage. CI does not run the script, which takes eight cores and 15 GB.

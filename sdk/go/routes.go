@@ -28,7 +28,7 @@ type routes struct {
 type route struct {
 	links    []*link
 	nearness nearness
-	// isSpare says that the groups before this one are enough for the load.
+	// isSpare says that the groups before this one are all that are open.
 	isSpare bool
 }
 

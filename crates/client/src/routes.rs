@@ -5,8 +5,8 @@
 //!
 //! An id that has been sent is tied to its decision group. A new one is not, and neither is a read.
 //! Those keep away from a group that has no leader, or whose leader is cut off, or silent or slow for this client.
-//! Of the other groups, only the first few are *open*: as many as the coordinators say that the load
-//! needs. New work goes to the open group with the fewest calls outstanding. So a leader on a slower
+//! Of the other groups, only the first few are *open*: as many as the coordinators
+//! name. New work goes to the open group with the fewest calls outstanding. So a leader on a slower
 //! machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
 //! The [`Readers`] are chosen among the same groups.
 
@@ -65,7 +65,7 @@ pub struct Routes {
     /// How often a coordinator has ceased to be trusted.
     losses: u64,
     lags: Vec<u32>,
-    /// How many groups the load needs, by each coordinator's word. Zero if it has not said.
+    /// How many groups are open, by each coordinator's word. Zero if it has not said.
     needed: Vec<usize>,
     windows: Vec<usize>,
     /// How many decision groups take new ids, by the word of the coordinator that named the most, and which that was.
@@ -228,22 +228,16 @@ impl Routes {
         });
     }
 
-    /// By most coordinators' word. One that a group has kept waiting names them all, for the sake of clients
-    /// that draw evenly. This one leaves such a group by itself, and would only wake the others.
+    /// By most coordinators' word, since one of release 0.4 names all whenever a group has kept it waiting.
     pub fn needed(&self) -> Option<usize> {
         let mut named = Vec::from_iter(self.needed.iter().copied().filter(|&it| it > 0));
         named.sort_unstable();
         named.get(named.len() / 2).copied()
     }
 
-    /// A group with the leader of an earlier one does not count, since the two would stop together.
-    /// Full windows open no more: if the shards or a disk are the limit, each group only adds load.
+    /// Nothing opens more, neither full windows nor an election: if the shards or a disk are the limit, each group only adds load.
     fn open_groups(&self) -> &[GroupId] {
-        let Some(needed) = self.needed() else { return &self.fit };
-        let target = |at: usize| self.targets[self.fit[at]];
-        let mut apart =
-            (0..self.fit.len()).filter(|&at| (0..at).all(|it| target(it) != target(at)));
-        apart.nth(needed - 1).map_or(&self.fit, |last| &self.fit[..=last])
+        self.needed().and_then(|needed| self.fit.get(..needed)).unwrap_or(&self.fit)
     }
 
     fn choose(&mut self) {
@@ -384,7 +378,7 @@ pub mod tests {
     }
 
     #[test]
-    fn new_work_keeps_to_as_many_groups_as_are_needed_and_each_of_those_has_its_own_leader() {
+    fn new_work_keeps_to_as_many_groups_as_are_needed_whoever_leads_them() {
         let mut file = topology().file().clone();
         let group = |first: usize| {
             (0..3).map(|seat: usize| file.nodes[(first + seat) % 4].name.clone()).collect()
@@ -420,7 +414,7 @@ pub mod tests {
         routes.set_resting(Vec::new());
         assert_eq!(last_open(&routes), 2);
         routes.set_view(2, led_by([3, 1, 1, 2, 3]));
-        assert_eq!(last_open(&routes), 3, "two have one leader");
+        assert_eq!(last_open(&routes), 2, "two have one leader");
     }
 
     #[test]

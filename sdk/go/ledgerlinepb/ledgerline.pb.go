@@ -4197,7 +4197,7 @@ type Leaders struct {
 	// XXH3-64(id) mod the length of this list, so a client can route commits without the cluster file.
 	// One that is dated before the last groups were added belongs to an earlier group, and is passed on.
 	DecisionGroups []Leaders_Place `protobuf:"varint,2,rep,packed,name=decision_groups,json=decisionGroups,proto3,enum=ledgerline.v1.Leaders_Place" json:"decision_groups,omitempty"`
-	// How many decision groups the load needs. Commits cost less and end sooner if new ids are drawn
+	// How many decision groups suit the cluster. Commits cost less and end sooner if new ids are drawn
 	// for the first so many groups that have a healthy leader. Where coordinators differ, take the
 	// highest. 0 stands for all. Any id is served, whatever its group.
 	OpenGroups uint32 `protobuf:"varint,4,opt,name=open_groups,json=openGroups,proto3" json:"open_groups,omitempty"`

@@ -21,7 +21,7 @@ export class Routes {
   readonly #groups: readonly Route[];
   /** For reads. Its nearness is the best of any group's, and new ids keep to such groups. */
   readonly #anywhere: Route;
-  /** The first of those groups, as many as the load needs. */
+  /** The first of those groups, as many as are open. */
   readonly #open: readonly Route[];
 
   constructor(links: readonly Link[]) {

@@ -152,7 +152,7 @@ impl Sale {
         self.buyers.push(Buyer { group: self.client.decision_group_of(id), wait });
     }
 
-    /// Its ids are for the two groups that are always open, so that it wakes no others by itself.
+    /// Its ids are for two groups that are always open, so that it wakes no others by itself.
     fn commit_another(&mut self, number: u64) {
         let topology = self.sim.cluster.topology.clone();
         let open = &topology.decision_groups()[..2];

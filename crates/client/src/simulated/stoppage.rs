@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use ledgerline_model::groups_that_suit;
 use ledgerline_sim::{ms, us};
 
 use super::sale::{Sale, Scene, Seen};
@@ -32,7 +33,10 @@ async fn is_carried(scene: Scene, stoppage: Option<Duration>) {
     let mut sale = Sale::begin(scene).await;
     let before = sale.watch(ms(3_000)).await;
     println!("before: {before}");
-    assert!(shortfalls(&before, 2).is_empty(), "the scene is too much from the start: {before}");
+    assert!(
+        shortfalls(&before, groups_that_suit(1)).is_empty(),
+        "the scene is too much from the start: {before}"
+    );
     if let Some(stoppage) = stoppage {
         sale.stop_for(stoppage).await;
         sale.run_for(RECOVERY).await;
@@ -58,9 +62,7 @@ async fn two_applications_are_carried_with_no_stoppage() {
     is_carried(TWO_APPLICATIONS, None).await;
 }
 
-// Known issue: slow-commits-keep-all-groups-open
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "more groups stay in use")]
 async fn two_applications_are_carried_again_after_a_stoppage() {
     is_carried(TWO_APPLICATIONS, Some(STOPPAGE)).await;
 }

@@ -29,7 +29,7 @@ final class Routes {
   /** For reads. Its nearness is the best of any group's, and new ids keep to such groups. */
   private final Route anywhere;
 
-  /** The first of those groups, as many as the load needs. */
+  /** The first of those groups, as many as are open. */
   private final List<Integer> open;
 
   Routes(List<Link> links) {
