@@ -39,7 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "3|5..12", value_parser = group_size)]
     coordinator_replicas: Option<usize>,
     /// Groups that decide transactions [default: enough that each of the coordinators' hosts leads
-    /// one, or the catalog. At most 3 on one machine]
+    /// one, or the catalog. 2 on one machine]
     #[arg(long)]
     decision_groups: Option<usize>,
     /// Idle store nodes on each of --hosts. They take over the replicas of lost nodes, and new stores. Unless it

@@ -249,7 +249,7 @@ fn the_groups_suit_the_machines_and_are_led_apart_and_all_open() {
         topology.open_groups()
     };
     assert_eq!([3, 5, 6, 12].map(|count| groups("192.0.2", count)), [2, 4, 5, 11]);
-    assert_eq!([3, 5, 6, 12].map(|count| groups("127.0.0", count)), [2, 3, 3, 3]);
+    assert_eq!([3, 5, 6, 12].map(|count| groups("127.0.0", count)), [2; 4]);
 }
 
 /// A local restore has as many coordinators as the old cluster, which may have been given any number.

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use crate::Topology;
 
-/// One leader's thread does not carry what one large machine can.
-const ON_ONE_MACHINE: usize = 3;
+/// A third made waits longer at the peak. With two, a client has somewhere to turn the moment that one stops answering.
+const ON_ONE_MACHINE: usize = 2;
 
 /// For coordinators on so many machines. Each machine leads one group, or the catalog.
 pub fn groups_that_suit(machines: usize) -> usize {

@@ -371,8 +371,8 @@ fn with_many_groups(hosts: impl IntoIterator<Item = String>) -> Topology {
 #[test]
 fn as_many_groups_are_open_as_suit_the_coordinators_machines() {
     let on = |machines| with_many_groups((0..12).map(|it| format!("host-{}", it % machines)));
-    assert_eq!([1, 3, 6, 12].map(|machines| on(machines).open_groups()), [3, 3, 5, 11]);
-    assert_eq!(with_many_groups((1..=12).map(|it| format!("127.0.0.{it}"))).open_groups(), 3);
+    assert_eq!([1, 3, 6, 12].map(|machines| on(machines).open_groups()), [2, 2, 5, 11]);
+    assert_eq!(with_many_groups((1..=12).map(|it| format!("127.0.0.{it}"))).open_groups(), 2);
     assert_eq!(cluster("a a a").open_groups(), 1);
 }
 
@@ -380,7 +380,7 @@ fn as_many_groups_are_open_as_suit_the_coordinators_machines() {
 fn a_growth_opens_every_group_even_on_one_machine() {
     let first = upgraded(&with_many_groups((0..12).map(|_| "localhost".into())));
     let forming = grow(&first, 12).unwrap();
-    assert_eq!([&forming, &switched_at(&forming, 100)].map(Topology::open_groups), [3, 12]);
+    assert_eq!([&forming, &switched_at(&forming, 100)].map(Topology::open_groups), [2, 12]);
 }
 
 #[test]

@@ -4,7 +4,6 @@
 
 use std::time::Duration;
 
-use ledgerline_model::groups_that_suit;
 use ledgerline_sim::{ms, us};
 
 use super::sale::{Sale, Scene, Seen};
@@ -33,10 +32,7 @@ async fn is_carried(scene: Scene, stoppage: Option<Duration>) {
     let mut sale = Sale::begin(scene).await;
     let before = sale.watch(ms(3_000)).await;
     println!("before: {before}");
-    assert!(
-        shortfalls(&before, groups_that_suit(1)).is_empty(),
-        "the scene is too much from the start: {before}"
-    );
+    assert!(shortfalls(&before, 2).is_empty(), "the scene is too much from the start: {before}");
     if let Some(stoppage) = stoppage {
         sale.stop_for(stoppage).await;
         sale.run_for(RECOVERY).await;
