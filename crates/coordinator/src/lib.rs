@@ -347,6 +347,11 @@ impl Coordinator {
         self.shared.dates.bounds_ms().map(|it| *it.end())
     }
 
+    pub fn log_wait(&self) -> Duration {
+        let waits = self.decision_replicas.here().map(|it| it.log_wait(self.shared.clock.now));
+        waits.max().unwrap_or_default()
+    }
+
     pub fn parked(&self) -> usize {
         self.decision_replicas.here().map(DecisionReplica::parked).sum()
     }

@@ -383,9 +383,10 @@ impl Node {
         if let Role::Coordinator(coordinator) = &self.role { coordinator.parked() } else { 0 }
     }
 
-    /// What the round trips between zones add to each call that it takes.
-    pub fn allowance_for_distance(&self) -> Duration {
-        if let Role::Coordinator(it) = &self.role { it.reach().allowance() } else { Duration::ZERO }
+    /// What the round trips between zones add to each commit that it takes, and what the logs do.
+    pub fn fixed_waits(&self) -> [Duration; 2] {
+        let Role::Coordinator(it) = &self.role else { return Default::default() };
+        [it.reach().allowance(), it.log_wait()]
     }
 
     /// On a coordinator, the date to put in a new id, once it is known.

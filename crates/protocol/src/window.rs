@@ -4,7 +4,10 @@
 //! the clients. All their windows together hold what the coordinator has lately answered in
 //! [`TIMELY`]. By Little's law, they then grow for as long as calls take less than that, whatever the
 //! reason, and under overload a call waits about that long. That keeps every batch full. Where zones are far apart,
-//! they hold more, for the [round trips](crate::distances::Reach::allowance) that every call takes.
+//! they hold more, for the [round trips](crate::distances::Reach::allowance) that every call takes. So they do on
+//! slow disks: fewer calls would wait just as long for the logs, and leave the cores idle.
+//!
+//! A time in which nothing is served says nothing of what can be. So the windows are as large after a stoppage as before.
 //!
 //! A client may ignore its window for as long as that does no harm. But once more has been asked of
 //! the coordinator than the windows hold, and for longer than a burst takes, it is *crowded*, and
@@ -17,7 +20,7 @@ use std::time::Duration;
 use crate::Moment;
 use crate::timing::TIMELY;
 
-/// The windows together are never smaller. From there they double with each round trip.
+/// The windows together are never smaller, for each [`TIMELY`] that they hold. From there they double with each round trip.
 const LEAST_TOTAL: usize = 512;
 /// Nor is one window. Any number of streams may be one client's, so this is all that a lone call gets.
 const LEAST: usize = 1;
@@ -27,12 +30,20 @@ const PERIODS: usize = 8;
 const CROWDED_PERIODS: usize = PERIODS / 2;
 /// With a call for each of the 32,768 streams that connections share, this is less than a gateway holds for one group.
 const LARGEST_BURST: usize = 17_000;
+/// The windows hold this many times a call's wait for the logs, if that is more. So they can still grow by three quarters with each call.
+const LOG_WAITS: f64 = 1.75;
+/// That of syncs of 80 ms. The rest of a wait is some fault's, or a queue's.
+const LONGEST_LOG_WAIT: Duration = Duration::from_millis(600);
+/// It is averaged over about this time.
+const LOG_WAIT_MEMORY: Duration = Duration::from_millis(500);
 
 /// What all of a coordinator's clients have in common.
 #[derive(Default)]
 pub struct ClientWindows {
-    /// The calls that were answered, and those that were turned away or ran out of time.
+    /// The calls that were answered. Only the periods in which there were any are numbered, here and in each client.
     served: Counts,
+    last_served: Moment,
+    /// The calls that were turned away or ran out of time.
     failed: Counts,
     /// Not zero for a period in which the windows could not hold the failed and the unanswered.
     too_full: Counts,
@@ -43,6 +54,8 @@ pub struct ClientWindows {
     parked: usize,
     /// What distance adds to every call.
     allowance: Duration,
+    /// How long a commit has lately waited for the logs, and when that was last seen.
+    log_wait: (Duration, Moment),
 }
 
 /// One client's part.
@@ -78,18 +91,20 @@ impl ClientWindows {
         self.clients = self.clients + usize::from(unanswered > 0) - usize::from(before > 0);
         self.unanswered = self.unanswered + unanswered - before;
         let parked = self.parked.min(self.unanswered) * unanswered / self.unanswered.max(1);
-        let [period, span] = [TIMELY, TIMELY + self.allowance].map(|it| it.as_millis() as usize);
-        let best = self.served.add(served, now) * span / period;
-        let failed = &mut self.failed.at(now)[0];
+        let span = (TIMELY + self.allowance).max(self.log_wait.0.mul_f64(LOG_WAITS));
+        let in_span = |count| count * span.as_millis() as usize / TIMELY.as_millis() as usize;
+        let (period, serving) = (period_of(now), self.serving_period(served, now));
+        let (best, least) = (in_span(self.served.add(served, serving)), in_span(LEAST_TOTAL));
+        let failed = &mut self.failed.at(period)[0];
         *failed += before.saturating_sub(unanswered + served);
-        if self.unanswered + *failed > best.max(LEAST_TOTAL) + self.parked {
-            self.too_full.add(1, now);
+        if self.unanswered + *failed > best.max(least) + self.parked {
+            self.too_full.add(1, period);
         }
-        let part = if client.has_lately_exceeded(now) { 2 } else { 1 };
+        let part = if client.excess.is_frequent(period) { 2 } else { 1 };
         let clients = self.clients + usize::from(unanswered == 0);
-        let share = (best / part).max(LEAST_TOTAL) / clients;
+        let share = (best / part).max(least) / clients;
         // A little less, so that under overload a client with more than its share gives some back.
-        let own = client.served.add(served, now) * span / period * 7 / 8 / part;
+        let own = in_span(client.served.add(served, serving)) * 7 / 8 / part;
         let window = own.max(share).max(LEAST) + parked;
         client.named = window;
         window
@@ -98,8 +113,8 @@ impl ClientWindows {
     /// How many calls the client may have counted, unless there is room for any number. It is a little
     /// more than its window, which may have shrunk since the client heard it.
     pub fn limit(&mut self, client: &ClientWindow, now: Moment) -> Option<usize> {
-        let too_full = self.too_full.at(now).iter().filter(|&&count| count > 0).count();
-        let is_crowded = too_full >= CROWDED_PERIODS || self.unanswered > LARGEST_BURST;
+        let is_crowded =
+            self.too_full.is_frequent(period_of(now)) || self.unanswered > LARGEST_BURST;
         is_crowded.then(|| client.named + client.named / 8)
     }
 
@@ -115,17 +130,31 @@ impl ClientWindows {
     pub fn allow_for_distance(&mut self, allowance: Duration) {
         self.allowance = allowance;
     }
+
+    /// A commit that began now would wait about so long for the logs.
+    pub fn allow_for_logs(&mut self, wait: Duration, now: Moment) {
+        let (mean, seen) = self.log_wait;
+        let weight = (now - seen).min(TIMELY).div_duration_f64(LOG_WAIT_MEMORY);
+        let mean = mean.mul_f64(1.0 - weight) + wait.min(LONGEST_LOG_WAIT).mul_f64(weight);
+        self.log_wait = (mean, now);
+    }
+
+    fn serving_period(&mut self, served: usize, now: Moment) -> u64 {
+        let is_new =
+            served > 0 && period_of(std::mem::replace(&mut self.last_served, now)) < period_of(now);
+        self.served.period + u64::from(is_new)
+    }
 }
 
 impl ClientWindow {
-    /// Its window is then halved for a while. A client that keeps it full whatever happens has calls
-    /// that wait for so long that they are sent again, at every step.
+    /// If that goes on, its window is halved. A client that keeps it full whatever happens has calls that wait for so long
+    /// that they are sent again, at every step. One that obeys can exceed it for a moment, when it shrinks or after a stoppage.
     pub fn note_excess(&mut self, now: Moment) {
-        self.excess.add(1, now);
+        self.excess.add(1, period_of(now));
     }
 
     pub fn has_lately_exceeded(&mut self, now: Moment) -> bool {
-        self.excess.add(0, now) > 0
+        self.excess.add(0, period_of(now)) > 0
     }
 
     pub fn unanswered(&self) -> usize {
@@ -133,15 +162,22 @@ impl ClientWindow {
     }
 }
 
+fn period_of(now: Moment) -> u64 {
+    now.0 / TIMELY.as_micros() as u64
+}
+
 impl Counts {
     /// Returns the count of the best period.
-    fn add(&mut self, count: usize, now: Moment) -> usize {
-        self.at(now)[0] += count;
+    fn add(&mut self, count: usize, period: u64) -> usize {
+        self.at(period)[0] += count;
         self.counts.into_iter().fold(0, usize::max)
     }
 
-    fn at(&mut self, now: Moment) -> &mut [usize; PERIODS] {
-        let period = now.0 / TIMELY.as_micros() as u64;
+    fn is_frequent(&mut self, period: u64) -> bool {
+        self.at(period).iter().filter(|&&count| count > 0).count() >= CROWDED_PERIODS
+    }
+
+    fn at(&mut self, period: u64) -> &mut [usize; PERIODS] {
         for _ in (self.period..period).take(PERIODS) {
             self.counts.rotate_right(1);
             self.counts[0] = 0;
@@ -165,6 +201,7 @@ mod tests {
         /// The client of each call, and when it was sent.
         queue: VecDeque<(usize, Moment)>,
         clients: Vec<ClientWindow>,
+        log_wait: Duration,
     }
 
     impl Model {
@@ -176,6 +213,7 @@ mod tests {
             self.clients.resize_with(offers.len(), ClientWindow::default);
             for ms in 0..MILLIS {
                 self.now = self.now + Duration::from_millis(1);
+                self.windows.allow_for_logs(self.log_wait, self.now);
                 let due =
                     |(_, at): &mut (_, Moment)| (self.now - *at).as_millis() >= trip_ms.into();
                 let ended =
@@ -231,6 +269,38 @@ mod tests {
             model.windows.allow_for_distance(Duration::from_millis(4 * round_trip_ms));
             assert_eq!(model.run(&[20, 20], 100, 330), (rates.into(), 330));
         }
+    }
+
+    #[test]
+    fn nor_is_a_slow_disk_but_an_overload_there_still_has_a_bounded_queue() {
+        for wait_ms in [280, 560] {
+            let mut model = Model { log_wait: Duration::from_millis(wait_ms), ..Model::default() };
+            assert_eq!(model.run(&[20, 20], 100, wait_ms + 30), (vec![20, 20], wait_ms + 30));
+            let (rates, waited_ms) = model.run(&[1_000; 2], 100, wait_ms + 30);
+            assert!(rates == [50, 50] && waited_ms < 2 * wait_ms, "{rates:?} in {waited_ms} ms");
+        }
+    }
+
+    #[test]
+    fn a_window_is_as_large_after_a_stoppage_as_before() {
+        let mut model = Model::default();
+        model.run(&[80], 100, 100);
+        let out = model.clients[0].unanswered;
+        let before = model.update(0, out, 0);
+        model.now = model.now + Duration::from_secs(6);
+        assert_eq!([before, model.update(0, out - 1, 1)], [80 * 250; 2]);
+    }
+
+    #[test]
+    fn a_window_is_halved_for_a_lasting_excess_and_not_for_a_moments() {
+        let mut model = Model::default();
+        model.run(&[80], 100, 100);
+        let windows = [(); 5].map(|()| {
+            model.now = model.now + TIMELY;
+            model.clients[0].note_excess(model.now);
+            model.update(0, 1, 0)
+        });
+        assert_eq!(windows, [20_000, 20_000, 20_000, 10_000, 10_000]);
     }
 
     #[test]

@@ -132,7 +132,7 @@ impl CoreThread {
             network.reconnect()?;
         }
         edge.count(taken, output.responses.len());
-        edge.inbox.set_harmless_waits(node.parked(), node.allowance_for_distance());
+        edge.inbox.set_harmless_waits(node.parked(), node.fixed_waits());
         edge.inbox.set_date(node.date_ms());
         edge.inbox.set_latest_date(node.latest_date_ms());
         edge.inbox.respond(output.responses.drain(..));

@@ -138,11 +138,12 @@ impl Inbox {
         withdrawn
     }
 
-    /// So many of the node's transactions wait for a key, and distance adds so much to every call.
-    pub fn set_harmless_waits(&mut self, parked: usize, allowance: std::time::Duration) {
+    /// So many of the node's transactions wait for a key, and distance and the logs add so much to every commit.
+    pub fn set_harmless_waits(&mut self, parked: usize, [distance, logs]: [Duration; 2]) {
         let mut windows = lock(&self.shared.windows);
         windows.set_parked(parked);
-        windows.allow_for_distance(allowance);
+        windows.allow_for_distance(distance);
+        windows.allow_for_logs(logs, self.shared.now());
     }
 
     /// The node must have it already, because requests are planned by it.

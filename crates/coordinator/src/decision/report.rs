@@ -26,6 +26,14 @@ impl DecisionReplica {
         self.state.horizon.date_ms(retention_ms).filter(|_| self.replica.is_serving())
     }
 
+    /// About how long a commit waits for this group's log and then for a shard's tally, however few commits there are.
+    /// Each takes three or four syncs. Only a leader can tell that the shards' disks are slower than its own.
+    pub fn log_wait(&self, now: Moment) -> std::time::Duration {
+        let sync = self.replica.recent_write();
+        let asked = self.decision_leader.as_ref().and_then(|it| it.telling.progress().0);
+        4 * sync + (3 * sync).max(now - asked.unwrap_or(now))
+    }
+
     pub fn newest_commit(&self) -> Timestamp {
         self.state.newest
     }
