@@ -88,7 +88,9 @@ impl DecisionLeader {
         } else if !cx.shared.tokens.allow(&attempt.plan, cx.now) {
             // Its token has been revoked, or can no longer be checked.
             return self.give_up(sequence, cx);
-        } else if !self.load.take_room_in_feeds(&attempt.plan.branches, cx.now) {
+        }
+        let charge = &mut self.pending.get_mut(&attempt.plan.key).expect("it was taken on").charge;
+        if !self.load.take_room_in_feeds(charge, &attempt.plan.branches, cx.now) {
             probe!("the feeds have no room for a commit");
             return self.abort(sequence, Reason::Busy, None, cx);
         }

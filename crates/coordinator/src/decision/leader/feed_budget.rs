@@ -1,14 +1,24 @@
 //! Bounds the feeds. A commit stays in them for as long as its shard takes to log it, so it must first have room.
+//!
+//! It waits for that in admission, where it holds nothing, and [reserves](FeedBudget::reserve) it as it begins. One that then
+//! waits for a key or a shard gives its reservation up, and takes what is left when it has its votes.
 
 use std::time::Duration;
 
 use ledgerline_model::{ByGroup, GroupId};
 use ledgerline_protocol::{Branch, Moment};
+use smallvec::SmallVec;
 
 use crate::decision::feeds::{Feeds, size};
 
 /// A feed from which nothing has been dropped for so long has *stalled*. A sound shard takes a third of that.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// Admission stops short by this part of the common half. That is for commits which have no reservation, or have outgrown it.
+const MARGIN_PART: usize = 16;
+
+/// So many bytes in each of these shards' feeds.
+#[derive(Default)]
+pub struct Reservation(SmallVec<[(GroupId, u32); 3]>);
 
 /// The leader's account of the feeds' size, with the commits that are on their way to them.
 ///
@@ -39,23 +49,58 @@ impl FeedBudget {
         self.excess = self.taken.values().map(|it| it.saturating_sub(self.share)).sum();
     }
 
+    /// The shard that must log some of its feed before a commit with these branches begins. It is never one that is
+    /// sound and within its share, whose other users would wait in vain.
+    pub fn awaited_by(&self, branches: &[Branch], now: Moment) -> Option<GroupId> {
+        let (shard, most, excess) = self.strictest(branches, now)?;
+        (most < self.half && excess + self.half / MARGIN_PART > most).then_some(shard)
+    }
+
+    /// It is empty if there is no room.
+    pub fn reserve(&mut self, branches: &[Branch], now: Moment) -> Reservation {
+        let has_room = self.take(branches, now);
+        Reservation(needs(branches).filter(|_| has_room).collect())
+    }
+
+    pub fn release(&mut self, reservation: &mut Reservation) {
+        reservation.0.drain(..).for_each(|(shard, bytes)| self.give_back(shard, bytes as usize));
+    }
+
+    /// Exchanges the reservation for room that the branches keep until their shards have logged them, or returns false.
+    pub fn settle(&mut self, held: &mut Reservation, branches: &[Branch], now: Moment) -> bool {
+        if needs(branches).eq(held.0.iter().copied()) {
+            held.0.clear();
+            return true;
+        }
+        self.release(held);
+        self.take(branches, now)
+    }
+
     /// Takes room for all of them, or returns false.
-    pub fn take(&mut self, branches: &[Branch], now: Moment) -> bool {
-        let needs = branches.iter().map(|it| (it.shard, size(&it.body)));
-        let more: usize = needs.clone().map(|(shard, bytes)| self.beyond_share(shard, bytes)).sum();
-        let excess = self.excess + more;
-        let mut exceeding = needs.clone().filter(|&(it, bytes)| self.beyond_share(it, bytes) > 0);
-        let fits = more == 0 || exceeding.all(|(shard, _)| excess <= self.most_excess(shard, now));
-        if fits {
-            for (shard, bytes) in needs {
-                if self.taken[shard] == 0 {
-                    self.moved[shard] = now;
-                }
-                self.taken[shard] += bytes;
+    fn take(&mut self, branches: &[Branch], now: Moment) -> bool {
+        if let Some((_, most, excess)) = self.strictest(branches, now) {
+            if excess > most {
+                return false;
             }
             self.excess = excess;
         }
-        fits
+        for (shard, bytes) in needs(branches) {
+            if self.taken[shard] == 0 {
+                self.moved[shard] = now;
+            }
+            self.taken[shard] += bytes as usize;
+        }
+        true
+    }
+
+    /// Of the shards that these branches would take beyond their shares, the one that may bring the excess least far.
+    /// Also how far that is, and how far the branches would bring it.
+    fn strictest(&self, branches: &[Branch], now: Moment) -> Option<(GroupId, usize, usize)> {
+        let beyond = needs(branches).map(|(it, bytes)| (it, self.beyond_share(it, bytes as usize)));
+        let exceeding = beyond.filter(|&(_, bytes)| bytes > 0);
+        let (most, shard) =
+            exceeding.clone().map(|(it, _)| (self.most_excess(it, now), it)).min()?;
+        Some((shard, most, self.excess + exceeding.map(|it| it.1).sum::<usize>()))
     }
 
     pub fn note_dropped(&mut self, shard: GroupId, bytes: usize, now: Moment) {
@@ -82,6 +127,10 @@ impl FeedBudget {
     fn beyond_share(&self, shard: GroupId, bytes: usize) -> usize {
         bytes.saturating_sub(self.share.saturating_sub(self.taken[shard]))
     }
+}
+
+fn needs(branches: &[Branch]) -> impl Iterator<Item = (GroupId, u32)> + Clone {
+    branches.iter().map(|it| (it.shard, size(&it.body) as u32))
 }
 
 #[cfg(test)]

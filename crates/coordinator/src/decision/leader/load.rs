@@ -12,7 +12,8 @@ use ledgerline_protocol::{
 use ledgerline_protocol::{timing::TIMELY, work::Allowance};
 
 use super::admission::{Admission, Applicant, Verdict, partitions::Partitions};
-use super::{Context, feed_budget::FeedBudget, proposals::Proposals};
+use super::feed_budget::{FeedBudget, Reservation};
+use super::{Context, proposals::Proposals};
 use crate::Shared;
 use crate::decision::feeds::{self, Feeds};
 use crate::decision::outcomes::Record;
@@ -41,6 +42,7 @@ pub struct Charge {
     bytes: usize,
     /// Of its first attempt, by which the windows know it, or zero before that.
     first_sequence: u64,
+    room: Reservation,
     is_parked: bool,
     came_to_be_cancelled: bool,
 }
@@ -48,12 +50,6 @@ pub struct Charge {
 impl Charge {
     pub fn has_waited_for_a_key(&self) -> bool {
         self.is_parked
-    }
-
-    pub fn note_attempt(&mut self, sequence: u64) {
-        if self.first_sequence == 0 {
-            self.first_sequence = sequence;
-        }
     }
 }
 
@@ -97,7 +93,7 @@ impl Load {
         self.admission.narrow(is_flooded.then(|| room.div_ceil(128)));
         self.admission.allow_for_distance(cx.shared.timestamp_client.reach.allowance());
         proposals.note_sync(cx.replica.recent_write());
-        self.admission.hold(proposals.is_behind() && !is_flooded);
+        self.admission.review_holds(|plan| self.feeds.awaited_by(&plan.branches, cx.now));
         cx.shared.budget.slice()
     }
 
@@ -112,7 +108,13 @@ impl Load {
                 Verdict::Admitted(it) if !self.partitions.have_room_for(&it.plan.branches) => {
                     return Some((it.plan, Err(for_the_gateway(Unavailable::Congested, cx))));
                 }
-                Verdict::Admitted(it) => return Some((it.plan, Ok(it.deadline))),
+                Verdict::Admitted(it) => match self.feeds.awaited_by(&it.plan.branches, cx.now) {
+                    None => return Some((it.plan, Ok(it.deadline))),
+                    Some(shard) => {
+                        probe!("a commit waits for room in the feeds");
+                        self.admission.hold(shard, it);
+                    }
+                },
                 Verdict::TurnedAway(it, cause) => {
                     return Some((it.plan, Err(for_the_gateway(cause, cx))));
                 }
@@ -130,7 +132,15 @@ impl Load {
         }
     }
 
-    pub fn note_started(&mut self, sequence: u64, plan: &CommitPlan, cx: &Context) {
+    pub fn note_started(
+        &mut self,
+        charge: &mut Charge,
+        sequence: u64,
+        plan: &CommitPlan,
+        cx: &Context,
+    ) {
+        charge.first_sequence = sequence;
+        charge.room = self.feeds.reserve(&plan.branches, cx.now);
         self.admission.admitted(sequence, plan.bytes(), cx.now);
         for branch in plan.branches.iter() {
             if cx.shared.directory.leader_of(branch.shard).is_none() {
@@ -160,6 +170,8 @@ impl Load {
             Reply::Probed => self.admission.probe_answered(shard, sequence, now),
             // A finish overtakes the branches that wait for the shard's thread.
             Reply::Freed => {}
+            // A shard whose log is behind says this at once, and has the next attempt wait.
+            Reply::Blocked => self.admission.bounced(shard, sequence, now),
             _ => self.admission.answered(shard, sequence, now),
         }
     }
@@ -178,6 +190,12 @@ impl Load {
     pub fn note_waiting_for_a_key(&mut self, charge: &mut Charge) {
         self.parked += usize::from(!std::mem::replace(&mut charge.is_parked, true));
         self.admission.queued(charge.first_sequence);
+        self.note_delayed(charge);
+    }
+
+    /// It may wait for seconds more, and must not keep its other shards' room from those who could use it.
+    pub fn note_delayed(&mut self, charge: &mut Charge) {
+        self.feeds.release(&mut charge.room);
     }
 
     pub fn note_awaiting_timestamp(&mut self, sequence: u64, now: Moment) {
@@ -189,8 +207,13 @@ impl Load {
     }
 
     /// For all of the branches, or else it returns false.
-    pub fn take_room_in_feeds(&mut self, branches: &[Branch], now: Moment) -> bool {
-        self.feeds.take(branches, now)
+    pub fn take_room_in_feeds(
+        &mut self,
+        charge: &mut Charge,
+        branches: &[Branch],
+        now: Moment,
+    ) -> bool {
+        self.feeds.settle(&mut charge.room, branches, now)
     }
 
     /// The branches were to commit, but their id expired on its way to the log.
@@ -306,7 +329,8 @@ impl Load {
         charge
     }
 
-    fn remove(&mut self, charge: Charge) {
+    fn remove(&mut self, mut charge: Charge) {
+        self.feeds.release(&mut charge.room);
         self.ids -= 1;
         self.bytes -= charge.bytes;
         self.cancelling -= usize::from(charge.came_to_be_cancelled);

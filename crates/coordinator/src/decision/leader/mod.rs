@@ -13,7 +13,7 @@
 //! claim its seats. `parcelling` logs the bodies ahead, and `relogging` logs them again for a shard that is slow.
 //!
 //! Nothing else is needed to follow one. `load`, with its `admission` and `feed_budget`, is told of each step. It can delay a commit,
-//! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if the feeds are full.
+//! turn it away, have a branch for an overdue shard go first, or have it aborted as busy if it has lost its room in the feeds.
 //! In a flood of cancellations, `warnings` has the gateways turn commits away instead.
 //! `retries`, `resolving`, `cancelling`, `orphans`, `recovery` and `reopening` are for after a failure. `cold` fetches old
 //! outcomes, `collect` lets old records go, `following` and `breaking` serve the log's readers, `undo_timer` and `wait_timer` keep statistics, and `chronicle` explanations.

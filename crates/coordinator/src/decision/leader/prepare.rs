@@ -34,7 +34,8 @@ impl DecisionLeader {
     fn start(&mut self, mut plan: CommitPlan, deadline: Moment, cx: &mut Context) {
         // A shard may have been split since the commit was divided into branches.
         plan.replan(&cx.shared.topology);
-        self.load.note_started(self.attempts.next_number(), &plan, cx);
+        let pending = self.pending.get_mut(&plan.key).expect("it was taken on");
+        self.load.note_started(&mut pending.charge, self.attempts.next_number(), &plan, cx);
         let contended = self.contention.predict(&plan.branches, cx.now);
         // While it waits for a shard that is away, it should hold no keys in the others.
         let is_away = |branch: &Branch| self.load.is_overdue(branch.shard, cx.now);
@@ -55,7 +56,6 @@ impl DecisionLeader {
         if std::mem::replace(&mut pending.sequence, sequence) == 0 {
             self.wait_timer.note_started(pending.arrived);
         }
-        pending.charge.note_attempt(sequence);
         self.attempts.push(attempt);
         self.parcel(sequence, cx);
     }

@@ -8,8 +8,8 @@
 //! however little work the entries are meant to be, that never splits a backlog into more than a few.
 //!
 //! Their bytes do. A large entry is fetched in pieces, which is so much slower that the backlog which made it
-//! would never end. What keeps that queue short is that the leader begins nothing while the log [is
-//! behind](Proposals::is_behind). `journal/more-load-fewer-sales.md` has the measurements.
+//! would never end. What keeps that queue short is the group's own window in [`admission`](super::admission).
+//! `journal/more-load-fewer-sales.md` has the measurements.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -30,8 +30,6 @@ const ENTRY_TURNS: Work = 2;
 const MOST_ENTRIES: Work = 8;
 /// Where a sync takes longer, entries may be larger in proportion: the disk then costs more than the pieces.
 const QUICK_SYNC: Duration = Duration::from_millis(20);
-/// The log is behind once so many full entries wait for it.
-const WAITING_ENTRIES: usize = 2;
 
 pub struct Proposals {
     entry_work: Work,
@@ -141,11 +139,6 @@ impl Proposals {
         self.most_bytes = (self.entry_bytes as f64 * slowness) as usize;
     }
 
-    /// Whether a transaction that began now would only wait here, with its keys held.
-    pub fn is_behind(&self) -> bool {
-        self.bytes >= WAITING_ENTRIES * self.most_bytes
-    }
-
     /// The next entry. It takes in those after it to match what has arrived since the last, but it
     /// at most doubles each time, so one stall makes no large entry. In any case it takes its share
     /// of the backlog. That is a share of the peak: shares of what is left would dwindle.
@@ -225,11 +218,11 @@ mod tests {
 
     #[test]
     fn a_backlog_makes_no_entry_too_large_to_send_whole_unless_the_disk_is_slow() {
-        for (sync, expected) in [(QUICK_SYNC, (true, 300)), (10 * QUICK_SYNC, (false, 900))] {
+        for (sync, expected) in [(QUICK_SYNC, 300), (10 * QUICK_SYNC, 900)] {
             let mut proposals = Proposals::new(u32::MAX.into(), 300);
             (0..1_900).for_each(|_| proposals.push(&Record::Logged(GroupId(2), FeedOffset(1)), 1));
             proposals.note_sync(sync);
-            assert_eq!((proposals.is_behind(), proposals.pop().unwrap().bytes()), expected);
+            assert_eq!(proposals.pop().unwrap().bytes(), expected);
             while proposals.pop().is_some() {}
             assert_eq!(proposals.bytes, 0);
         }

@@ -62,6 +62,8 @@ impl DecisionLeader {
             } else {
                 let period = attempt.patience().unwrap_or(Duration::MAX).min(2 * RESEND_AFTER);
                 self.timers.set(deadline.min(cx.now + period), sequence);
+                let pending = self.pending.get_mut(&attempt.plan.key).expect("it was taken on");
+                self.load.note_delayed(&mut pending.charge);
                 self.send(sequence, true, cx);
             }
         }

@@ -12,6 +12,8 @@
 //!
 //! No window sees the queue of one partition, which its shard lets the others pass. [`partitions`] keeps that short.
 //!
+//! A shard's lane is also shut while [its feed](super::feed_budget) has no room for the first who waits there.
+//!
 //! A large transaction holds up the log and its shards for tens of milliseconds. So large ones have a
 //! lane of their own, whose window takes one at a time, and small ones pass between them.
 //!
@@ -61,7 +63,7 @@ pub struct Admission {
 
 struct AdmissionQueue {
     window: Window,
-    /// It counts as shut, whatever its window holds.
+    /// Its first waits for room in the feeds. It then counts as shut, whatever its window holds.
     is_held: bool,
     waiting: Line,
     weight: usize,
@@ -141,7 +143,7 @@ impl AdmissionQueue {
         self.weight -= applicant.weight();
         self.surplus = self.surplus.saturating_sub(applicant.weight());
         if self.waiting.is_empty() {
-            (self.is_standing, self.trend) = Default::default();
+            (self.is_standing, self.trend, self.is_held) = Default::default();
         } else if is_shed {
             self.is_standing = true;
         } else if self.trend.is_hopeless_after(applicant.weight(), self.weight, now) {
@@ -216,6 +218,12 @@ impl Admission {
         self.window(group).answered(sequence, now);
     }
 
+    /// The shard has sent that attempt back without working on it.
+    pub fn bounced(&mut self, shard: GroupId, sequence: u64, now: Moment) {
+        self.lane_mut(shard).last_answer = Some(now);
+        self.window(shard).bounced(sequence, now);
+    }
+
     /// The transaction that was admitted under that number waits for a key. However many do, they
     /// are no load on the decision group.
     pub fn queued(&mut self, sequence: u64) {
@@ -237,9 +245,19 @@ impl Admission {
         }
     }
 
-    /// Has transactions wait in the decision group's own lane, or ends that.
-    pub fn hold(&mut self, is_held: bool) {
-        self.lane_mut(self.own).is_held = is_held;
+    /// Takes back one that was admitted, to wait for room in that shard's feed.
+    pub fn hold(&mut self, shard: GroupId, applicant: Applicant) {
+        self.push(shard, applicant);
+        self.lane_mut(shard).is_held = true;
+    }
+
+    /// Lets each lane go on whose first no longer waits for its shard's feed.
+    pub fn review_holds(&mut self, awaited_by: impl Fn(&CommitPlan) -> Option<GroupId>) {
+        for &shard in self.occupied.iter().filter(|&&it| it != LARGE) {
+            let lane = self.lanes[shard].as_mut().expect("it is known");
+            lane.is_held = lane.is_held
+                && lane.waiting.first().and_then(|it| awaited_by(&it.plan)) == Some(shard);
+        }
     }
 
     /// The groups to probe now, each with the number to give to [`probe_answered`](Self::probe_answered).
@@ -284,7 +302,8 @@ impl Admission {
 
     /// The groups whose windows are shut.
     pub fn shut(&self) -> impl Iterator<Item = GroupId> {
-        self.lanes.iter().filter_map(|(group, it)| (!it.as_ref()?.is_open()).then_some(group))
+        let lanes = self.lanes.iter();
+        lanes.filter_map(|(group, it)| (!it.as_ref()?.window.is_open()).then_some(group))
     }
 
     /// Has a transaction wait for [`poll`](Self::poll), unless its lane is full. While the leader

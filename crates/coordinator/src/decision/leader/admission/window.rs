@@ -30,11 +30,12 @@ pub struct Window {
     timely: Duration,
     /// What the distance between zones adds to that.
     pub allowance: Duration,
-    /// In the order of their sequence numbers, all of which are above `cleared`.
+    /// In the order of their sequence numbers.
     unanswered: VecDeque<Sent>,
     /// Of all those.
     weight: usize,
-    cleared: u64,
+    /// What attempts up to this one still send does not count.
+    passed: u64,
     /// When it was last open, or heard an answer, or probed.
     silent_since: Moment,
     /// Of the newest attempt that has been answered.
@@ -50,7 +51,7 @@ struct Sent {
 impl Window {
     pub fn new(most: usize, timely: Duration) -> Self {
         let least = (most / LEAST_PART).max(LEAST).min(most);
-        let (unanswered, weight, cleared, silent_since, round_trip) = Default::default();
+        let (unanswered, weight, passed, silent_since, round_trip) = Default::default();
         Self {
             size: least,
             least,
@@ -60,7 +61,7 @@ impl Window {
             allowance: Duration::ZERO,
             unanswered,
             weight,
-            cleared,
+            passed,
             silent_since,
             round_trip,
         }
@@ -85,7 +86,7 @@ impl Window {
 
     /// An attempt that has begun sends all its messages, even to a shut window: it may hold keys.
     pub fn sent(&mut self, sequence: u64, weight: usize, now: Moment) {
-        if sequence <= self.cleared {
+        if sequence <= self.passed {
             return;
         }
         if self.is_open() {
@@ -125,6 +126,16 @@ impl Window {
         }
     }
 
+    /// The group has sent the attempt back without working on it. That says nothing of what the group can do, and older
+    /// attempts go on counting. Only if no further answer may come do they stop keeping the window shut.
+    pub fn bounced(&mut self, sequence: u64, now: Moment) {
+        self.withdraw(sequence);
+        if !self.is_open() && self.unanswered.back().is_some_and(|it| it.sequence <= sequence) {
+            self.clear_through(sequence, now);
+        }
+        self.passed = self.passed.max(sequence);
+    }
+
     /// If a probe is due, the sequence number that it should carry.
     pub fn poll_probe(&mut self, now: Moment) -> Option<u64> {
         if self.is_open() || now - self.silent_since < PROBE_AFTER {
@@ -151,7 +162,8 @@ impl Window {
         let mut sent_at = None;
         while let Some(sent) = self.unanswered.pop_front_if(|it| it.sequence <= sequence) {
             self.weight -= sent.weight;
-            (self.cleared, self.silent_since, sent_at) = (sent.sequence, now, Some(sent.at));
+            self.passed = self.passed.max(sent.sequence);
+            (self.silent_since, sent_at) = (now, Some(sent.at));
         }
         if self.unanswered.is_empty() {
             // The next goes at the start of the buffer, which is more likely to be in the cache.
