@@ -9,5 +9,5 @@
 | `slow-commits-keep-all-groups-open`, `jam-after-outage`, `twelve-wait-for-a-dead-machine`, `fleet.py` and `two_zones.py` in `testing/defects`, the drills `heal` and `regions`, and `LAYOUT=init` or `zones` in `testing/promises` | They ask for the groups that they got by default. | The clusters are the same. |
 | `layout::tests`, two about leaders | They ask for eleven groups, and one also checks the new default. | Stricter. |
 
-The drill `upgrade` without `--from`, and `testing/promises` with `LAYOUT=dev`, follow the new default.
+The restore in `crates/cli/tests/cluster/twelve.rs`, the drill `upgrade` without `--from`, and `testing/promises` with `LAYOUT=dev`, follow the new default.
 The unit tests of opening by load, of a thread's capacity and of the gateways' doubt went with those.

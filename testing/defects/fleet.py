@@ -32,7 +32,7 @@ class Fleet(Site):
             free.bind(("127.0.0.1", 0))
             port = min(free.getsockname()[1], 65_000)
         coordinators = () if any(it.startswith("--coordinators") for it in options) else ("--coordinators", str(hosts))
-        # As on that many machines, which loopback addresses are not.
+        # Each host leads one or the catalog, although these addresses are one machine.
         groups = () if any(it.startswith("--decision-groups") for it in options) else ("--decision-groups", str(hosts - 1))
         super().__init__("--insecure", "--base-port", str(port), *coordinators, *groups, *options, stores=STORES)
         self.hosts = list(range(1, hosts + 1))

@@ -38,8 +38,8 @@ pub struct Args {
     /// --coordinators or --coordinator-hosts]
     #[arg(long, value_name = "3|5..12", value_parser = group_size)]
     coordinator_replicas: Option<usize>,
-    /// Groups that decide transactions [default: enough that each of the coordinators' hosts leads
-    /// one, or the catalog. 2 on one machine]
+    /// Groups that decide transactions [default: as many as suit the coordinators' machines: 2 on
+    /// one, 5 on six, and 6 on twelve]
     #[arg(long)]
     decision_groups: Option<usize>,
     /// Idle store nodes on each of --hosts. They take over the replicas of lost nodes, and new stores. Unless it

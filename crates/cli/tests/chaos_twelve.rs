@@ -8,8 +8,8 @@ use ledgerline_local::{Layout, Shape};
 
 #[test]
 fn seven_of_twelve_coordinators_sell_and_resolve_within_five_seconds() -> anyhow::Result<()> {
-    let as_on_twelve_machines = Layout { decision_groups: 11, ..Shape::Medium.layout() };
-    [Shape::Custom(as_on_twelve_machines), Shape::Medium].into_iter().try_for_each(run)
+    let as_in_release_0_4 = Layout { decision_groups: 11, ..Shape::Medium.layout() };
+    [Shape::Custom(as_in_release_0_4), Shape::Medium].into_iter().try_for_each(run)
 }
 
 fn run(shape: Shape) -> anyhow::Result<()> {

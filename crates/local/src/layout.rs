@@ -56,7 +56,8 @@ impl Layout {
         let led_apart = coordinators.min(hosts).saturating_sub(1);
         // With fewer, some coordinators would be in no group.
         let fewest = coordinators.checked_div(coordinator_replicas).unwrap_or_default();
-        let decision_groups = groups_that_suit(machines).min(led_apart).max(fewest);
+        let decision_groups =
+            groups_that_suit(machines, coordinator_replicas).min(led_apart).max(fewest);
         Self { coordinators, coordinator_replicas, decision_groups, stores, main_zone: None }
     }
 
@@ -374,7 +375,7 @@ mod tests {
     }
 
     fn eleven_groups(replicas: usize) -> Layout {
-        Layout::usual(12, [12, 12], replicas, Shape::Brambleway.layout().stores)
+        Layout { decision_groups: 11, coordinator_replicas: replicas, ..Shape::Brambleway.layout() }
     }
 
     fn full_size(hosts: &[Host], coordinator_hosts: &[Host]) -> Result<ClusterFile> {

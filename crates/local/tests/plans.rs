@@ -248,8 +248,9 @@ fn the_groups_suit_the_machines_and_are_led_apart_and_all_open() {
         assert_eq!(topology.open_groups(), groups.len() - 1);
         topology.open_groups()
     };
-    assert_eq!([3, 5, 6, 12].map(|count| groups("192.0.2", count)), [2, 4, 5, 11]);
+    assert_eq!([3, 5, 6, 8, 12, 20].map(|count| groups("192.0.2", count)), [2, 4, 5, 6, 6, 10]);
     assert_eq!([3, 5, 6, 12].map(|count| groups("127.0.0", count)), [2; 4]);
+    assert_eq!([3, 5, 12].map(|size| ledgerline_model::groups_that_suit(12, size)), [11, 11, 6]);
 }
 
 /// A local restore has as many coordinators as the old cluster, which may have been given any number.

@@ -10,10 +10,17 @@ use crate::Topology;
 
 /// A third made waits longer at the peak. With two, a client has somewhere to turn the moment that one stops answering.
 const ON_ONE_MACHINE: usize = 2;
+/// A machine that leads, and also follows more groups than this, is slow to do both.
+const MOST_FOLLOWED: usize = 6;
 
-/// For coordinators on so many machines. Each machine leads one group, or the catalog.
-pub fn groups_that_suit(machines: usize) -> usize {
-    machines.saturating_sub(1).max(ON_ONE_MACHINE)
+/// For groups of so many replicas, on so many machines. Each machine leads one group, or the catalog. But where
+/// groups are wide, up to half of the machines only follow.
+pub fn groups_that_suit(machines: usize, replicas: usize) -> usize {
+    let groups = match replicas > MOST_FOLLOWED + 1 {
+        true => MOST_FOLLOWED.max(machines / 2),
+        false => machines,
+    };
+    groups.min(machines.saturating_sub(1)).max(ON_ONE_MACHINE)
 }
 
 impl Topology {
@@ -27,7 +34,9 @@ impl Topology {
         let has_grown = self.layout().growths.iter().any(|it| it.switch_ms().is_some());
         match has_grown || machines.len() == coordinators.len() {
             true => all,
-            false => all.min(groups_that_suit(machines.len())),
+            false => {
+                all.min(groups_that_suit(machines.len(), self.group(Self::CATALOG).members.len()))
+            }
         }
     }
 }
