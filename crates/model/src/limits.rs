@@ -88,6 +88,10 @@ pub const fn row_bytes(name: usize, value: usize) -> usize {
 /// How long a request may take, when it names no timeout.
 pub const TIMEOUT_DEFAULT: Duration = Duration::from_secs(5);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// The window that a coordinator names holds at least what it serves in this time.
+pub const WINDOW_SPAN: Duration = Duration::from_millis(250);
+/// A call that has waited this long need not be counted against a window: it waits for a key, or for a group that is away.
+pub const WINDOW_STUCK: Duration = Duration::from_millis(500);
 /// How far ahead of the coordinator's clock an id may be dated.
 pub const ID_AHEAD: Duration = Duration::from_secs(3 * 3600);
 /// How far ahead a timer may be set.

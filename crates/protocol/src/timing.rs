@@ -22,7 +22,7 @@ pub const TOKEN_SETTLING: Duration = Duration::from_secs(1);
 pub const PROBE_AFTER: Duration = Duration::from_millis(100);
 /// A window grows while each round trip takes no longer. It is more than twice the round trip of
 /// the slowest link that we test.
-pub const TIMELY: Duration = Duration::from_millis(250);
+pub const TIMELY: Duration = ledgerline_model::limits::WINDOW_SPAN;
 /// A request that has had no answer is sent again.
 pub const RESEND_AFTER: Duration = Duration::from_millis(400);
 

@@ -15,11 +15,11 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, Outcome, Topology};
+use ledgerline_model::{GroupId, Outcome, Topology, limits::WINDOW_STUCK};
 use ledgerline_protocol::{Moment, Request, Response, timing::TIMELY};
 use tokio::time::Instant;
 
-use super::window::{Counted, Kind, STUCK, Window, is_served};
+use super::window::{Counted, Kind, Window, is_served};
 use super::{Shared, Shed, lock};
 use crate::limits::batched::Excess;
 
@@ -86,7 +86,7 @@ impl Multiplexed {
             let all_within = |times: &HashMap<_, Moment>, span| {
                 groups.iter().all(|it| times.get(it).is_some_and(|&at| since < at + span))
             };
-            (!groups.is_empty() && all_within(served, STUCK), all_within(prompt, TIMELY))
+            (!groups.is_empty() && all_within(served, WINDOW_STUCK), all_within(prompt, TIMELY))
         };
         let call = Unanswered { connection: self, node, groups, since, counts, is_served: false };
         let counted =

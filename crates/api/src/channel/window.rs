@@ -14,14 +14,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use ledgerline_model::{GroupId, Outcome, Reason};
+use ledgerline_model::{GroupId, Outcome, Reason, limits::WINDOW_STUCK};
 use ledgerline_protocol::{ClientWindow, Moment, Response, Unavailable};
 
 use super::refusals::{Id, Refusals};
 use super::{Shared, lock};
 
-/// A call that has waited this long no longer counts: it waits for a key, or for a group that is away.
-pub const STUCK: Duration = Duration::from_millis(500);
 /// Calls that arrive within this time are counted together.
 const GRAIN: Duration = Duration::from_millis(25);
 /// Resends may always hold this part of the limit, so that no flood of first tries starves them.
@@ -86,7 +84,7 @@ impl Window {
 
     pub fn room<'a>(&'a mut self, node: &'a Shared) -> Room<'a> {
         let now = node.now();
-        while self.counts.pop_front_if(|(since, _)| now - *since >= STUCK).is_some() {}
+        while self.counts.pop_front_if(|(since, _)| now - *since >= WINDOW_STUCK).is_some() {}
         if self.counts.back().is_none_or(|(since, _)| now - *since >= GRAIN) {
             self.counts.push_back((now, Default::default()));
         }
