@@ -190,7 +190,8 @@ impl Coordinator {
                 catalog.handle(caller, request, timeout, shared)
             }
             (Some(group), _) => {
-                if !decision::clearance::roll_call::is_too_soon_for(&request, shared)
+                if (!decision::clearance::roll_call::is_too_soon_for(&request, shared)
+                    || self.has_heard_everybody(group))
                     && !self.is_held_up(group)
                     && let Some((decision_leader, mut cx)) = self.decision_leader_of(group)
                 {

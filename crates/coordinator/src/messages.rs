@@ -264,6 +264,20 @@ impl Coordinator {
         self.shared.forgotten = self.shared.forgotten.max(its_layout);
     }
 
+    /// Its sockets were served for so long while it read its logs. Earlier builds call only once they have read theirs.
+    pub fn note_early_listening(&mut self, listened: Duration) {
+        if self.shared.topology.layout().versions.active >= ClusterVersion::EARLY_CALLS {
+            self.shared.listening.note_early(listened);
+        }
+    }
+
+    /// Whether the group's leader has no reason left to [listen](crate::shared::listening).
+    pub(crate) fn has_heard_everybody(&self, group: GroupId) -> bool {
+        let mut replicas = self.decision_replicas.here();
+        self.shared.listening.has_heard_all_callers()
+            && replicas.any(|it| it.replica.group() == group && it.has_heard_every_spare())
+    }
+
     pub fn handle_heir_report(&mut self, heir: GroupId, report: HeirReport) {
         if let Some(successions) = self.catalog.as_mut().and_then(Catalog::successions) {
             successions.note(heir, report, self.shared.clock.now);

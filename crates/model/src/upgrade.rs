@@ -104,6 +104,8 @@ impl ClusterVersion {
     pub const LOGGED_SHARED_HOSTS: Self = Self(19);
     /// A decision group's checkpoint says how far its horizon is behind the date.
     pub const HORIZON_DATES: Self = Self(19);
+    /// Nodes call their peers while they read their logs, so a coordinator counts that time as listening.
+    pub const EARLY_CALLS: Self = Self(19);
     /// A history that was vouched for, and has served nobody, gives way to newer disks that come back.
     pub const PROVISIONAL_VOUCHES: Self = Self(19);
     /// This build's. After a release, raise it with the first change to a message or to what a directory

@@ -52,6 +52,13 @@ impl Node {
         }
     }
 
+    /// The driver has listened for such nodes for so long while the logs were read, and has kept their calls for the first turn.
+    pub fn note_early_listening(&mut self, listened: Duration) {
+        if let Role::Coordinator(coordinator) = &mut self.role {
+            coordinator.note_early_listening(listened);
+        }
+    }
+
     /// A peer has said where it listens. Coordinators place replicas, and every node tells each of them.
     pub fn handle_address(&mut self, node: NodeId, peer: &str) {
         if self.topology.is_coordinator(self.me) {

@@ -36,6 +36,9 @@ pub fn time_on_the_way(bytes: usize) -> Duration {
 /// keep it meanwhile, and a successor would replay it. Measured: `journal/dozing.md`.
 pub const SHARD_LOGS_AFTER: Duration = Duration::from_millis(250);
 
+/// Of the time between two looks at its sockets, a coordinator counts no more as listening. It hears nobody while it is paused.
+pub const LONGEST_LISTENING_STEP: Duration = Duration::from_millis(50);
+
 /// A shard drops a read that its gateway has not sent again for this long.
 pub const READ_LEASE: Duration = Duration::from_millis(1_500);
 

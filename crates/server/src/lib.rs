@@ -140,11 +140,8 @@ pub fn run(config: Config) -> Result<()> {
     let started = Instant::now();
     let tuning = memory::tuning(budget_bytes, replicas);
     let connections = files.clients.min(memory::connections(&tuning, replicas));
-    let node = site.open_node(os::clock(Default::default()))?;
-    let (peer, api) = (peers.local_addr()?, clients.local_addr()?);
-    info!(node = entry.name, %peer, %api, tls = tls.is_some(), recovery = ?started.elapsed(), "started");
-
-    let sleeper = Sleeper::new()?;
+    let (peer, api, has_tls) = (peers.local_addr()?, clients.local_addr()?, tls.is_some());
+    let mut sleeper = Sleeper::new()?;
     let certificates = tls.iter().flat_map(|tls| tls.lifetimes.clone()).collect();
     let front = edge::Front {
         listener: clients,
@@ -152,12 +149,16 @@ pub fn run(config: Config) -> Result<()> {
         tls: tls.as_ref().map(|tls| tls.api.clone()),
         process: Process { certificates, dropped_lines: config.dropped_lines, was_resumed },
     };
-    let edge = edge::start(front, topology.clone(), me, sleeper.bell())?;
-    let network = Network::new(peers, tls, topology, me, sleeper.registry()?)?
+    let network = Network::new(peers, tls, topology.clone(), me, sleeper.registry()?)?
         .with_strangers(files.strangers)
         .with_tickets(tickets)
         .with_versions(site.version_file.required, config.newest_version);
-    let network = Links::new(network, network::is_bulk, &sleeper);
+    let mut network = Links::new(network, network::is_bulk, &sleeper);
+    let clock = os::clock(Default::default());
+    let node = site.open_node(clock, |is_done| network.listen_until(&mut sleeper, is_done))?;
+    info!(node = entry.name, %peer, %api, tls = has_tls, recovery = ?started.elapsed(), "started");
+
+    let edge = edge::start(front, topology.clone(), me, sleeper.bell())?;
     CoreThread::new(node, site, network, Lanes::new(sleeper.bell()), edge, sleeper).run()?;
     info!("stopped");
     Ok(())

@@ -67,11 +67,17 @@ impl Site {
         Ok(Self { settings, topology, latest, data, steward, version_file, layout_file })
     }
 
-    pub fn open_node(&self, clock: Clock) -> Result<Node> {
+    /// This thread is to `listen` until the logs have been read, and say for how long it has.
+    pub fn open_node(
+        &self,
+        clock: Clock,
+        listen: impl FnOnce(&dyn Fn() -> bool) -> io::Result<Duration>,
+    ) -> Result<Node> {
         let Settings { me, ref hypervisor, .. } = self.settings;
         let (topology, data) = (self.topology.clone(), &self.data);
         let tuning = self.settings.tuning(&topology);
         let seed = fastrand::u64(..);
+        let mut listened = Duration::ZERO;
         // After a power cut each group waits for its slowest member, so the logs are read side by side.
         let open_all = |vacancies: Vec<Vacancy>, tuning: &Tuning| {
             thread::scope(|scope| {
@@ -80,13 +86,15 @@ impl Site {
                     thread::Builder::new().spawn_scoped(scope, move || vacancy.open(disk, tuning))
                 };
                 let threads = vacancies.into_iter().map(open).collect::<io::Result<Vec<_>>>()?;
+                listened = listen(&|| threads.iter().all(|it| it.is_finished()))?;
                 let opened =
                     threads.into_iter().map(|it| it.join().expect("a panic stops the node"));
                 opened.filter_map(Result::transpose).collect()
             })
         };
-        let node =
+        let mut node =
             Node::open_with(topology, me, tuning, seed, clock, hypervisor.clone(), open_all)?;
+        node.note_early_listening(listened);
         // Logs are slow to read where many nodes share a disk, and those with longer ones are still at it.
         data.warm(os::monotonic() - clock.now)?;
         Ok(node.with_gauge(data.gauge()).with_newest_version(self.version_file.newest))

@@ -13,6 +13,10 @@ impl DecisionReplica {
         !self.clearance.may_serve(&self.state, now)
     }
 
+    pub fn has_heard_every_spare(&self) -> bool {
+        self.clearance.roll_call().is_some_and(|it| it.has_heard_every_spare())
+    }
+
     pub fn is_about_to_serve(&self, now: Moment) -> bool {
         self.clearance.roll_call().is_some_and(|it| it.is_being_patient(now))
     }

@@ -7,22 +7,27 @@ use std::{io, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use ledgerline_model::{NodeId, Topology};
-use ledgerline_protocol::Moment;
+use ledgerline_protocol::{Moment, timing::LONGEST_LISTENING_STEP};
 use mio::{Registry, event::Event};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::thread::NetworkThread;
 use super::{Arrival, Network};
+use crate::os;
 use crate::sleep::{Bell, Sleeper};
 
 /// The wait after the system has had no thread or file to spare.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How soon [`Links::listen_until`] sees that it is done.
+const LISTENING_POLL: Duration = Duration::from_millis(10);
+/// It ends once it has kept this many arrivals, since a disk may hang for any time.
+const MOST_KEPT: usize = 1 << 16;
 
 pub struct Links<M> {
     /// One of these two is there.
     here: Option<Network<M>>,
     apart: Option<NetworkThread<M>>,
-    /// What a thread had read by the time that it ended.
+    /// What a thread had read by the time that it ended, or what came before the node's first turn.
     left: Vec<Arrival<M>>,
     is_bulk: fn(&M) -> bool,
     /// The core thread's.
@@ -44,6 +49,27 @@ impl<M: Serialize + DeserializeOwned + Send + 'static> Links<M> {
         let (registry, bell) = (network.registry.clone(), sleeper.bell());
         let (apart, left, next_try) = Default::default();
         Self { here: Some(network), apart, left, is_bulk, registry, bell, next_try }
+    }
+
+    /// Calls and greets the peers while the node reads its logs. Their messages are dropped, and what their hellos
+    /// say is kept for the first turn. Returns for how long it has really listened.
+    pub fn listen_until(
+        &mut self,
+        sleeper: &mut Sleeper,
+        mut is_done: impl FnMut() -> bool,
+    ) -> io::Result<Duration> {
+        let network = self.here.as_mut().expect("no thread has it yet");
+        network.reconnect();
+        let (mut last, mut listened) = (os::monotonic(), Duration::ZERO);
+        while !is_done() && self.left.len() < MOST_KEPT {
+            let due = network.flush(last).min(last + LISTENING_POLL);
+            let now = sleeper.sleep_until(due, |event| network.handle_event(event))?.now;
+            let is_lasting = |it: &_| !matches!(it, Arrival::Message(..) | Arrival::Gone(_));
+            self.left.extend(network.receive(now).filter(is_lasting));
+            listened += LONGEST_LISTENING_STEP.min(now - last);
+            last = now;
+        }
+        Ok(listened)
     }
 
     pub fn handle_event(&mut self, event: &Event) {

@@ -24,6 +24,11 @@ impl Cluster {
 
     /// As if the process had begun so long ago, and had been reading its logs since.
     pub fn start_after_reading(&mut self, node: NodeId, reading: Duration) {
+        self.start_after(node, reading, Duration::ZERO);
+    }
+
+    /// The same for one that has `listened` for some of that time, and has had no call from a forgotten node.
+    pub fn start_after(&mut self, node: NodeId, reading: Duration, listened: Duration) {
         let host = &mut self.hosts[usize::from(node.0)];
         if host.is_up() || !self.topology.has_node(node) {
             return;
@@ -43,7 +48,8 @@ impl Cluster {
         host.id_page.show();
         let mount = |group: &Group| host.drive.mount(group.id, watch.clone());
         match Node::open(topology, node, tuning, seed, clock, watch.clone(), mount) {
-            Ok(opened) => {
+            Ok(mut opened) => {
+                opened.note_early_listening(listened);
                 let drive = host.drive.clone();
                 let opened = opened.with_gauge(Box::new(move || Ok(drive.state().space())));
                 host.process =

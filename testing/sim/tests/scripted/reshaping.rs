@@ -209,6 +209,41 @@ fn an_id_from_before_a_power_cut_is_answered_as_soon_as_its_group_has_listened()
 }
 
 #[test]
+fn it_waits_only_for_what_is_left_of_the_listening_once_the_logs_are_read() -> Result<()> {
+    for (listened, is_quick) in [(0, false), (400, false), (600, true), (3_000, true)] {
+        let mut script = Script::with_spares(Shape::default());
+        let sale = script.transaction(vec![ops::take("block", "1", "ann")]);
+        script.cluster.topology.nodes().for_each(|node| script.cluster.cut_power(node));
+        script.run_for(ms(5_000));
+        let nodes = script.cluster.topology.nodes();
+        nodes.for_each(|node| script.cluster.start_after(node, ms(3_000), ms(listened)));
+        script.run_for(ms(800));
+        let leader = script.cluster.leader(DECISION).context(LOST_TRACK)?;
+        let response = script.call(leader, sale, ms(200));
+        let is_decided = matches!(response, Some(Response::Decided(_)));
+        ensure!(is_decided == is_quick, "after {listened} ms of it, it was told {response:?}");
+        script.finish()?;
+    }
+    Ok(())
+}
+
+/// The spares that have the store say so only once they have read their logs.
+#[test]
+fn early_listening_does_not_shorten_the_wait_for_a_silent_spare() -> Result<()> {
+    let (mut script, id) = restored_to_before_payments(SPARES.len())?;
+    SPARES.into_iter().for_each(|node| script.cluster.crash(node));
+    SEATS.into_iter().for_each(|node| script.cluster.start(node));
+    script.run_for(ms(3_000));
+    [C0, C1, C2].into_iter().for_each(|it| script.cluster.start_after(it, ms(3_000), ms(3_000)));
+    script.run_for(ms(1_300));
+    let leader = script.cluster.leader(DECISION).context(LOST_TRACK)?;
+    let response = script.call(leader, Ask::Resolve(id), ms(100));
+    ensure!(!matches!(response, Some(Response::Decided(_))), "too soon, it was told {response:?}");
+    SPARES.into_iter().for_each(|node| script.cluster.start(node));
+    script.denies_no_sale(id)
+}
+
+#[test]
 fn an_added_store_that_is_heard_late_stops_old_disks_until_a_vouch() -> Result<()> {
     for spares in [0, SPARES.len()] {
         let (mut script, id) = restored_to_before_payments(spares)?;

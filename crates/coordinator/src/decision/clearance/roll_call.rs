@@ -268,6 +268,10 @@ impl RollCall {
         asked.filter_map(|(&node, has_answered)| (!has_answered).then_some(node))
     }
 
+    pub fn has_heard_every_spare(&self) -> bool {
+        self.spares.values().all(|&has_answered| has_answered)
+    }
+
     pub(super) fn holds_up_service(&self, now: Moment) -> bool {
         match self.stage {
             Stage::Asking => {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 
+use ledgerline_protocol::timing::LONGEST_LISTENING_STEP;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::*;
@@ -166,4 +167,58 @@ fn a_node_with_any_number_of_files_to_spare_keeps_its_sockets_through_both_moves
         was_lent
     }));
     assert!(were_lent.is_sorted() && !were_lent[0] && were_lent[11], "{were_lent:?}");
+}
+
+/// The second file has a fourth node, whose listener is the last.
+fn before_and_after_an_addition() -> ([ClusterFile; 2], [TcpListener; 4]) {
+    let (file, [a, b, c]) = cluster();
+    let added = listener();
+    let spares = vec![NodeEntry { name: "d".into(), peer: address(&added), ..Default::default() }];
+    ([file.clone(), ClusterFile { spares, ..file }], [a, b, c, added])
+}
+
+impl Core {
+    fn listen_until(&mut self, mut is_done: impl FnMut() -> bool) -> Duration {
+        let started = Instant::now();
+        let is_done = || {
+            assert!(started.elapsed() < Duration::from_secs(60), "it never happened");
+            is_done()
+        };
+        self.links.listen_until(&mut self.sleeper, is_done).unwrap()
+    }
+}
+
+#[test]
+fn a_call_that_comes_while_the_logs_are_read_is_kept_for_the_first_turn() {
+    let ([earlier, later], [a, _b, _c, d]) = before_and_after_an_addition();
+    let (mut a, mut forgotten) = (Core::new(&earlier, A, a), End::new(&later, NodeId(3), d));
+    a.listen_until(|| {
+        forgotten.turn();
+        forgotten.arrivals.contains(&Arrival::Gone(A))
+    });
+    drop(forgotten);
+    a.turn(false, Vec::new());
+    assert!(a.arrivals.iter().any(|it| matches!(it, Arrival::Forgotten(_))));
+}
+
+#[test]
+fn a_forgotten_node_calls_while_it_reads_its_own_log() {
+    let ([earlier, later], [a, _b, _c, d]) = before_and_after_an_addition();
+    let (mut a, mut forgotten) = (End::new(&earlier, A, a), Core::new(&later, NodeId(3), d));
+    forgotten.listen_until(|| {
+        a.turn();
+        a.arrivals.iter().any(|it| matches!(it, Arrival::Forgotten(_)))
+    });
+}
+
+#[test]
+fn a_pause_does_not_count_as_listening() {
+    let (file, [a, ..]) = cluster();
+    let mut looks = 0;
+    let listened = Core::new(&file, A, a).listen_until(|| {
+        std::thread::sleep(3 * LONGEST_LISTENING_STEP);
+        looks += 1;
+        looks == 3
+    });
+    assert_eq!(listened, 2 * LONGEST_LISTENING_STEP);
 }
