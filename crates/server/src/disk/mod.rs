@@ -21,7 +21,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
+use std::{thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_model::{Group, GroupId, NodeId, Topology};
@@ -396,17 +396,25 @@ fn create_durably(path: &Path, levels: usize) -> io::Result<()> {
     create_private_directory(path)?;
     let path = path.canonicalize()?;
     let device = path.metadata()?.dev();
-    for parent in path.ancestors().skip(1).take(levels) {
-        // What a file system is mounted on does not matter to the files in it.
-        if parent.metadata()?.dev() != device {
-            break;
+    // Side by side, since each can take a flush of the disk, and nothing is written until all are done.
+    thread::scope(|scope| {
+        let mut syncs = Vec::new();
+        for parent in path.ancestors().skip(1).take(levels) {
+            // What a file system is mounted on does not matter to the files in it.
+            if parent.metadata()?.dev() != device {
+                break;
+            }
+            let sync = move || fs::File::open(parent)?.sync_all();
+            syncs.push((parent, thread::Builder::new().spawn_scoped(scope, sync)?));
         }
-        match fs::File::open(parent).and_then(|parent| parent.sync_all()) {
-            Err(error) if is_somebody_elses(parent, &error) => break,
-            result => result?,
+        for (parent, sync) in syncs {
+            match sync.join().expect("a panic stops the node") {
+                Err(error) if is_somebody_elses(parent, &error) => break,
+                result => result?,
+            }
         }
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 /// No earlier start can have made anything in a directory that it may not write to, or above it.
