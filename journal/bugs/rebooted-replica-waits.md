@@ -30,3 +30,5 @@ in the second history B and C would record it, and B would forget that too.
 **Expected to fail:** `known_issues::a_majority_gives_outcomes_though_one_of_it_has_rebooted` and `pieces::they_also_do_if_only_three_of_them_have_the_last_parcel`, in the simulator.
 
 **Checked.** `a_patient_asker_waits_exactly_while_a_commit_could_be_missed` shows for every size that a rebooted coordinator waits only if such a second history exists.
+
+`testing/defects/rebooted-majority-gives-no-outcomes.py` shows this on real processes.

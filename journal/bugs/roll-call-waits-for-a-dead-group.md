@@ -25,3 +25,5 @@ The last moments' commits are not, since a backup can hold an entry that the gro
 **Test.** `open::waits::a_rebooted_decision_group_gives_outcomes_while_another_store_is_down`.
 
 **Expected to fail:** `open::waits::a_rebooted_catalog_serves_while_one_decision_group_is_down`.
+
+`testing/defects/rebooted-majority-gives-no-outcomes.py` shows this on real processes.

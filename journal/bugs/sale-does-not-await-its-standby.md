@@ -16,6 +16,6 @@ And whoever set `max_prepared_transactions` on the primary alone, as the manual 
 
 The resolver warns of such a standby when it sees one.
 
-**Test.** `test_a_cancelled_wait_for_the_standby_sells_nothing` in `sdk/conformance/test_postgres.py`, with `synchronous_commit = local`.
+**Test.** `test_a_cancelled_wait_for_the_standby_sells_nothing` in `sdk/conformance/test_postgres.py`, with `synchronous_commit = local`. The script for the manual is `testing/defects/manuals-first-step-stops-the-standby.py`.
 
 **Cost.** A session that had opted out now waits for the standby, once in each sale.
