@@ -76,6 +76,7 @@ impl Inquirer {
         let pace = &mut self.paces[group];
         (pace.last_round, pace.last_end) = (None, None);
         self.doubt(group, Term(term.0 - 1));
+        self.sweeps = Every::new(SWEEP_EVERY);
     }
 
     /// Has the next round ask about all the group's attempts up to this term, however young.
@@ -170,6 +171,14 @@ mod tests {
         assert_eq!(asked, [true, false, false, true]);
         inquirer.note_new_leader(GROUP, Term(2));
         assert!(asked_at(&mut inquirer, 1_550));
+    }
+
+    #[test]
+    fn a_new_leader_is_asked_without_waiting_for_the_next_sweep() {
+        let (mut inquirer, mut holders) = (Inquirer::new(), holders(3));
+        assert_eq!(sweep(&mut inquirer, &mut holders, 0), [0]);
+        inquirer.note_new_leader(GROUP, Term(2));
+        assert_eq!(sweep(&mut inquirer, &mut holders, 1), [3]);
     }
 
     #[test]
