@@ -531,8 +531,11 @@ impl Replica {
         let is_due = self.checkpoints.compaction == Compaction::Due
             || self.checkpoints.compaction == Compaction::AwaitsCheckpoint
                 && self.lacks_room_to_flush();
+        // The merges that make room for it may free so much that space is no longer low.
         if is_due
-            && (self.room.is_low() || self.checkpoints.insists)
+            && (self.room.is_low()
+                || self.checkpoints.insists
+                || self.table.can_merge_all(room_bytes))
             && self.table.begin_compaction(room_bytes)
         {
             (self.checkpoints.compaction, self.checkpoints.insists) = (Compaction::Unwanted, false);

@@ -186,6 +186,10 @@ impl Layers {
         self.lent_below = name;
     }
 
+    pub fn can_merge_all(&self, policy: Policy, room_bytes: u64) -> bool {
+        policy.choose_most(&self.sizes(), room_bytes).is_some_and(|it| it.start == 0)
+    }
+
     /// Returns whether a merge of all layers has begun. One of only the newer ones may have.
     pub fn begin_compaction(&mut self, policy: Policy, room_bytes: u64) -> bool {
         let sizes = self.sizes();

@@ -111,6 +111,11 @@ impl Table {
         self.layers.lend_below(name);
     }
 
+    /// Whether a merge of the whole table fits in one go.
+    pub fn can_merge_all(&self, room_bytes: u64) -> bool {
+        self.layers.can_merge_all(self.policy, room_bytes)
+    }
+
     /// Begins a merge of the whole table, which drops all that the owner no longer needs. Returns false
     /// if it cannot yet: another merge is under way, or some layers must be merged first for this to fit.
     pub fn begin_compaction(&mut self, room_bytes: u64) -> bool {
