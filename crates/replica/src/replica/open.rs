@@ -54,7 +54,7 @@ impl Replica {
         let me = Member(group.member_of(node).expect("a member"));
         let owner = topology.describe_replica(&group, node);
         let mut rng = fastrand::Rng::with_seed(seed);
-        // Buyers wait for the syncs of decision groups, and of nothing else.
+        // Buyers wait for every sync of a decision group. Of a shard's they wait only for tallies, which get zeros as they go.
         let is_filled = matches!(group.kind, GroupKind::Decision);
         let spec = SegmentSpec { bytes: tuning.segment_bytes, is_filled };
         let mark = Mark::of_seat(topology.fingerprint(), &group.name, me.0);

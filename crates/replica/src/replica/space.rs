@@ -159,6 +159,8 @@ impl Replica {
             self.note_if_stuck();
             self.tend_ballast();
             self.keep_log_small();
+            let has_room = self.room.is_roomy() && self.room.fits(4 * self.tuning.segment_bytes);
+            self.log.set_room_for_zeros(has_room);
             self.consider_value_logs();
             self.part_from_value_logs();
             self.make_room_for_copy();

@@ -46,6 +46,11 @@ impl Values {
         self.spec.is_some_and(|it| bytes <= it.most_bytes && it.is_worth(self.bytes, bytes))
     }
 
+    /// Otherwise the segment may become a run, whose file must end with it.
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
     /// The open frame goes here. Returns whether a flush is likely to read it.
     pub fn note_frame(&mut self, offset: u64) -> bool {
         let records = offset + HEADER_BYTES as u64;
