@@ -340,7 +340,11 @@ impl Replica {
         if self.has_unannounced_sync() {
             self.leadership.sent = self.next_round();
             self.ask_followers();
-        } else if self.is_serving() && wanted > sent && sent.0 < confirmed.0 + self.window() {
+        } else if self.is_serving()
+            && wanted > sent
+            && sent.0 < confirmed.0 + self.window()
+            && !self.has_a_round_coming()
+        {
             self.ask_followers();
         }
     }

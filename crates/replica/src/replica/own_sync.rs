@@ -55,6 +55,11 @@ impl Replica {
         }
     }
 
+    /// Whether a parcel is on its way to this disk. Whoever wants a round shares the one that follows, or else the next tick's.
+    pub fn has_a_round_coming(&self) -> bool {
+        self.count_parcels_after(self.raft.log().persisted()).0 > 0
+    }
+
     /// Whether a sync waits for a round that is to be sent now.
     pub(super) fn has_unannounced_sync(&self) -> bool {
         self.own_syncs

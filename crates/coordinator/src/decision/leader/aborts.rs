@@ -3,7 +3,7 @@
 //! Those followers' receipts now keep it from a majority, unless the two majorities share nobody else.
 //!
 //! A round wakes every follower. On a busy node the aborts would leave only with the next wave, so they share one
-//! round, once the tick's votes are in.
+//! round, once the tick's votes are in. If the tick has a parcel, it is the round that follows that.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -63,11 +63,12 @@ impl DecisionLeader {
         let Aborts { waiting, last_round, .. } = &mut self.aborts;
         let is_under_way = |it: &Abort| it.round > Some(cx.replica.confirmed());
         if waiting.back().is_some_and(|it| it.round.is_none())
-            && cx.shared.waves.grant_round(
-                last_round,
-                waiting.front().is_some_and(is_under_way),
-                cx.now,
-            )
+            && (cx.replica.has_a_round_coming()
+                || cx.shared.waves.grant_round(
+                    last_round,
+                    waiting.front().is_some_and(is_under_way),
+                    cx.now,
+                ))
         {
             let unasked = waiting.iter_mut().rev().take_while(|it| it.round.is_none());
             unasked.for_each(|it| it.round = Some(cx.replica.confirm()));
