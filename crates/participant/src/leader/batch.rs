@@ -15,8 +15,9 @@ use crate::state::{Entry, Progress, Tail};
 /// A batch is closed when it is this old, or this large. It is compressed all at once.
 const BATCH_AGE: Duration = Duration::from_millis(80);
 const BATCH_BYTES: usize = 512 << 10;
-/// One that has so many commits by then is part of a stream. The next would follow at once, so it stays open longer.
+/// So many commits without a pause are a stream. The next batch would follow at once, so each stays open longer.
 const STREAM_COMMITS: usize = 16;
+const STREAM_PAUSE: Duration = timing::SHARD_LOGS_AFTER;
 /// What a commit counts for in the backlog even if it writes nothing, since its feed must keep it.
 const COMMIT_BYTES: usize = 64;
 
@@ -34,8 +35,9 @@ pub struct Batches {
     /// The open batch is the table's last rows.
     open_bytes: usize,
     open_work: Work,
-    open_commits: usize,
     open_since: Option<Moment>,
+    /// How many commits have come since the last pause, and when the last did.
+    unpaused: (usize, Moment),
 }
 
 impl Batches {
@@ -48,8 +50,8 @@ impl Batches {
             closed: VecDeque::new(),
             open_bytes: 0,
             open_work: 0,
-            open_commits: 0,
             open_since: None,
+            unpaused: Default::default(),
         }
     }
 
@@ -83,7 +85,8 @@ impl Batches {
         });
         self.progress.work += intent.work;
         self.open_work += intent.work;
-        self.open_commits += 1;
+        let (commits, last) = self.unpaused;
+        self.unpaused = (if cx.now - last < STREAM_PAUSE { commits + 1 } else { 1 }, cx.now);
         self.open_bytes += table.ahead().len() - before;
         self.advance(group, place, at, cx.now);
         // A batch closes well before the backlog is full, so that the log sets the pace.
@@ -155,7 +158,7 @@ impl Batches {
     fn take_due_entry(&mut self, cx: &Context) -> Option<(Vec<u8>, Packing)> {
         let is_due = |since: Moment| {
             let has_its_turn = cx.now >= next_turn_at_the_disk(cx.replica.group(), since);
-            cx.now - since >= BATCH_AGE && (self.open_commits < STREAM_COMMITS || has_its_turn)
+            cx.now - since >= BATCH_AGE && (self.unpaused.0 < STREAM_COMMITS || has_its_turn)
         };
         let is_old = self.open_since.is_some_and(|since| is_due(since) || cx.is_sealed());
         let has_news = is_old || !self.closed.is_empty() || !self.tallies.is_empty();
@@ -189,7 +192,7 @@ impl Batches {
         let (rows, packing) = arranged.as_ref().map_or((rows, Packing::Tight), |it| (&it.0, it.1));
         self.closed
             .push_back((codec::encode(&Entry { progress: self.progress.clone(), rows }), packing));
-        (self.open_work, self.open_commits, self.open_since) = (0, 0, None);
+        (self.open_work, self.open_since) = (0, None);
         self.closed_progress.clone_from(&self.progress);
     }
 }

@@ -1,7 +1,7 @@
 //! Lets go of what nobody needs any more: outcomes once their ids have expired, and the commits in
 //! a feed once the shard has logged them. A survey now and then replaces an acknowledgment for each.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use ledgerline_model::{ByGroup, GroupId, Term};
 use ledgerline_protocol::{Every, FeedOffset, Moment, ToShard, probe};
@@ -15,6 +15,10 @@ use crate::shared::budget::cost;
 
 const LONGEST_PERIOD: Duration = Duration::from_secs(60);
 const SURVEY_PERIOD: Duration = Duration::from_millis(60);
+/// Once a group has had outcomes in so many periods in a row, its shards are likely to log only once in as many.
+const STREAM_PERIODS: u64 = 4;
+/// While the feeds take less than one part in so many of their room, nobody is in a hurry for it. That is some 250 checkouts.
+const SHORT_FEEDS: usize = 256;
 
 pub struct Collector {
     /// How much of each feed has been proposed for dropping.
@@ -24,6 +28,9 @@ pub struct Collector {
     retention: Duration,
     last_step: Moment,
     surveying: Every,
+    /// The count of outcomes as the last period ended, and in how many in a row it has risen.
+    count: u64,
+    streak: u64,
 }
 
 impl Collector {
@@ -38,7 +45,20 @@ impl Collector {
             retention,
             last_step: last_tick.max(Moment(shared.clock.now.0.saturating_sub(most))),
             surveying: Every::new(SURVEY_PERIOD),
+            count: 0,
+            streak: 0,
         }
+    }
+
+    /// Returns whether to ask the shards. Under a light load each question wakes one, and the answers take an entry
+    /// of their own. See `journal/fixed-costs.md`.
+    fn end_period(&mut self, cx: &Context) -> bool {
+        let has_risen = mem::replace(&mut self.count, cx.state.count) < cx.state.count;
+        self.streak = if has_risen { self.streak + 1 } else { 0 };
+        let bytes: usize = cx.state.feeds.iter().map(|(_, feed)| feed.bytes()).sum();
+        self.streak < STREAM_PERIODS
+            || self.streak.is_multiple_of(STREAM_PERIODS)
+            || bytes >= cx.shared.tuning.feed_bytes / SHORT_FEEDS
     }
 }
 
@@ -66,8 +86,10 @@ impl DecisionLeader {
         if !self.collector.surveying.is_due(cx.now) {
             return;
         }
+        let asks = self.collector.end_period(cx);
         let Shared { topology, directory, waves, .. } = cx.shared;
-        let owed = topology.shards().iter().filter(|it| cx.state.feeds.of(it.id).start().is_some());
+        let is_owed = |shard| cx.state.feeds.of(shard).start().is_some();
+        let owed = topology.shards().iter().filter(|it| asks && is_owed(it.id));
         let leaders = owed.filter_map(|shard| directory.leader_of(shard.id));
         leaders.for_each(|leader| waves.hold(leader.node, ToShard::Survey(self.group)));
         // A founder may have failed after its fence. A leader that is left would never learn that it is deposed.
