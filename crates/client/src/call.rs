@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use ledgerline_proto::Encoded;
-use ledgerline_proto::pb::{self, reply::Response};
+use ledgerline_proto::pb::{self, outcome::Kind::Aborted, reply::Response};
 use tokio::{sync::oneshot, time::Instant};
 
-use crate::{backlog::Kind, routes::Route};
+use crate::backlog::{Kind, Times};
+use crate::routes::Route;
 
 /// The coordinator is told to finish up to this much early, so that its answer arrives in time.
 pub const MARGIN: Duration = Duration::from_millis(100);
 /// A call is not sent with less time left than this, or than a quarter of its timeout. Under
 /// overload that would be work wasted.
 const LEAST_LEFT: Duration = Duration::from_millis(750);
+/// A call is late in this last part of its timeout. Its answer may be slow, and a caller often has less time than it says.
+const LATE_PART: u32 = 5;
 
 pub const OVERLOADED: Response = Response::Unavailable(pb::Unavailable::Overloaded as i32);
 
@@ -42,8 +45,27 @@ impl Call {
         !matches!(self.request, Encoded::Commit(_) | Encoded::Read(_))
     }
 
+    /// It is a commit or a read, and the cluster has carried it out.
+    pub fn was_served(&self) -> bool {
+        match &self.ending.response {
+            Some(Response::Outcome(pb::Outcome { kind: Some(Aborted(it)), .. }))
+                if it.reason() == pb::Reason::Unavailable =>
+            {
+                false
+            }
+            Some(Response::Outcome(_) | Response::Read(_)) => !self.is_question(),
+            _ => false,
+        }
+    }
+
     pub fn last_start(&self) -> Instant {
         let least_left = if self.is_question() { MARGIN } else { LEAST_LEFT };
         self.deadline - least_left.min((self.deadline - self.made) / 4)
+    }
+
+    pub fn times(&self) -> Times {
+        let (late, expired) =
+            (self.deadline - (self.deadline - self.made) / LATE_PART, self.last_start());
+        Times { made: self.made, late: late.min(expired), expired }
     }
 }

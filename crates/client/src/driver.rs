@@ -10,21 +10,19 @@
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use ledgerline_model::{ByGroup, GroupId, Topology};
+use ledgerline_model::{ByGroup, GroupId, Topology, limits::WINDOW_SPAN};
 use ledgerline_proto::pb::{self, reply::Response};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::backlog::{Age, Backlog, Kind, Window};
+use crate::backlog::{Age, Backlog, Company, Kind, Window};
 use crate::call::{Call, OVERLOADED};
 use crate::clock::{Clock, Now};
 use crate::dial::{Credentials, Dialler};
 use crate::flights::{Flights, MOST_BYTES, bytes_of};
 use crate::gathering::Gathering;
-use crate::laggards::Laggards;
 use crate::layout::LayoutWatch;
 use crate::link::{Link, PROBE_TAG, SWEEP};
-use crate::pace::{Pace, calls_in};
 use crate::readers::Outstanding;
 use crate::repeats::Repeats;
 use crate::routes::{Guide, Route, Routes};
@@ -33,6 +31,8 @@ use crate::routes::{Guide, Route, Routes};
 const QUEUED_CALLS: usize = 16_384;
 /// New work goes to one group for this long, because a message costs several times as much as a call in it.
 const STEERING: Duration = Duration::from_millis(1);
+/// Calls that were turned away come back as if at least this part of the window were free.
+const LEAST_ROOM_PART: usize = 4;
 /// Between calls only the links are swept, and so seldom that each is probed every two seconds.
 const IDLE_SWEEP: Duration = Duration::from_millis(200);
 
@@ -52,8 +52,8 @@ struct Driver {
     decision_groups: Vec<GroupId>,
     /// The size of all the calls.
     bytes: usize,
-    pace: Pace,
-    laggards: Laggards,
+    /// When the newest call was made.
+    latest_call: Instant,
     now: Instant,
     next_sweep: Instant,
     next_steering: Instant,
@@ -95,8 +95,7 @@ impl Driver {
             clock: Arc::default(),
             connection_error: watch::Sender::default(),
             bytes: 0,
-            laggards: Laggards::new(Instant::now()),
-            pace: Pace::new(Instant::now()),
+            latest_call: Instant::now(),
             now: Instant::now(),
             next_sweep: Instant::now(),
             next_steering: Instant::now(),
@@ -124,11 +123,9 @@ impl Driver {
             }
             gathering.end_round(self.outstanding.all.values().sum(), self.now, context);
             if self.now >= self.next_steering {
-                self.routes.steer(&self.outstanding);
-                self.next_steering = self.now + STEERING;
+                self.steer();
             }
             if self.bytes == 0 {
-                self.pace.note_waiting(0, self.now);
                 while has_been_used && idle_timer.as_mut().poll(context).is_ready() {
                     idle_timer.as_mut().reset(Instant::now() + IDLE_SWEEP);
                     self.follow_layout(context);
@@ -153,6 +150,12 @@ impl Driver {
         .await
     }
 
+    fn steer(&mut self) {
+        let ahead = |group| self.backlogs[group].ahead_of_a_new_commit(self.window_of(group).size);
+        self.routes.steer(&self.outstanding, ahead);
+        self.next_steering = self.now + STEERING;
+    }
+
     fn follow_layout(&mut self, context: &mut Context) {
         let Some(later) = self.layouts.poll(&self.routes, context) else { return };
         self.decision_groups = later.decision_groups().iter().map(|group| group.id).collect();
@@ -164,7 +167,7 @@ impl Driver {
 
     fn start(&mut self, mut call: Call) {
         self.bytes += bytes_of(&call);
-        self.pace.note_call(call.made, call.last_start());
+        self.latest_call = self.latest_call.max(call.made);
         if let Route::Leader(group) = call.route {
             self.outstanding.all[group] += 1;
             self.outstanding.reads[group] += usize::from(matches!(call.kind(), Kind::Read));
@@ -188,7 +191,7 @@ impl Driver {
                         || !self.backlogs[group].is_empty()) =>
             {
                 call.ending.response.get_or_insert(OVERLOADED);
-                let (kind, times) = (call.kind(), [call.made, call.last_start()]);
+                let (kind, times) = (call.kind(), call.times());
                 self.backlogs[group].push(call, kind, times, self.now);
             }
             _ => self.send(call, Age::New),
@@ -200,20 +203,22 @@ impl Driver {
     fn window_of(&self, group: GroupId) -> Window {
         let link = self.routes.target(Route::Leader(group));
         let (size, round_trip) = (self.links[link].window(), SWEEP * self.links[link].distance());
-        Window { size, out: self.flights.in_window(link).less(calls_in(round_trip, size)) }
+        let in_the_network = (size as f64 * round_trip.div_duration_f64(WINDOW_SPAN)) as usize;
+        Window { size: size + in_the_network, out: self.flights.in_window(link) }
     }
 
     /// The groups take turns, because one coordinator may lead several.
     fn send_backlogs(&mut self) {
-        let (mut has_sent, allowance) = (true, self.pace.allowance(self.now));
+        let mut has_sent = true;
         while std::mem::take(&mut has_sent) {
             for at in 0..self.decision_groups.len() {
                 let group = self.decision_groups[at];
                 let window = self.window_of(group);
-                if let Some((call, age)) = self.backlogs[group].pop(window, allowance, self.now) {
+                let company =
+                    Company { out: self.flights.in_all_windows(), latest_call: self.latest_call };
+                if let Some((call, age)) = self.backlogs[group].pop(window, company, self.now) {
                     if call.caller.is_closed() {
                         self.backlogs[group].note_caller_left(call.kind());
-                        self.pace.note_caller_left();
                     }
                     self.send(call, age);
                     has_sent = true;
@@ -257,14 +262,17 @@ impl Driver {
                 self.repeats[from][usize::from(call.is_question())].push(call);
             }
             _ => {
-                if !flight.call.is_question() {
-                    let on_the_way = SWEEP * self.links[from].distance();
-                    self.pace.note_answer((self.now - flight.sent_at).saturating_sub(on_the_way));
-                }
-                if flight.call.ending.sends > 1 {
-                    self.repeats[from][usize::from(flight.call.is_question())].note_served();
-                }
+                let sent_at = flight.sent_at;
                 let call = self.flights.land(tag, response);
+                if call.ending.sends > 1 {
+                    self.repeats[from][usize::from(call.is_question())].note_served();
+                }
+                if let Route::Leader(group) = call.route
+                    && call.was_served()
+                {
+                    self.flights.note_served(from, sent_at);
+                    self.backlogs[group].note_served(self.now);
+                }
                 self.end(call);
             }
         }
@@ -293,20 +301,16 @@ impl Driver {
         self.sweep_links();
         self.routes.sweep();
 
-        if let Some(resting) = self.laggards.poll(self.routes.needed().unwrap_or(0), self.now) {
-            self.routes.set_resting(resting);
-        }
-
         for call in self.flights.sweep(&self.links, &self.routes, self.now) {
             self.end(call);
         }
-        let queued = self.backlogs.values().map(Backlog::len);
-        let turned_away = self.repeats.iter().map(|[work, _]| work.len());
-        self.pace.note_waiting(queued.chain(turned_away).sum(), self.now);
         for (link, kind) in (0..self.links.len()).flat_map(|link| [(link, 0), (link, 1)]) {
             let has_expired = |call: &Call| call.last_start() <= self.now;
-            let [due, expired] =
-                self.repeats[link][kind].next_round(self.links[link].window(), has_expired);
+            let window = self.links[link].window();
+            let room = window
+                .saturating_sub(self.flights.in_window(link).all)
+                .max(window.div_ceil(LEAST_ROOM_PART));
+            let [due, expired] = self.repeats[link][kind].next_round(room, has_expired);
             due.into_iter().for_each(|call| self.send_or_queue(call));
             expired.into_iter().for_each(|call| self.end(call));
         }
@@ -323,13 +327,12 @@ impl Driver {
         if let Route::Leader(group) = call.route {
             self.outstanding.all[group] -= 1;
             self.outstanding.reads[group] -= usize::from(matches!(call.kind(), Kind::Read));
-            if !call.is_question() && matches!(call.ending.response, Some(Response::Outcome(_))) {
-                self.laggards.note_wait(group, self.now - call.made);
-            }
         }
         let _ = call.caller.send(call.ending);
     }
 }
 
+#[cfg(test)]
+mod sales;
 #[cfg(test)]
 mod tests;

@@ -1,4 +1,8 @@
 //! The calls that have been sent and not answered, and how many count against each window.
+//!
+//! A call counts until it is answered, or is seen to be *stuck*: it has waited for long, and a later one has been served.
+//! It then waits for a key or a shard, and must not keep the others out. Where all calls wait, more would only add to the
+//! cluster's work, so they all count. Just one stops counting in each sweep, and the call that takes its place may show the rest up.
 
 use std::time::Duration;
 
@@ -19,16 +23,22 @@ const _: () = assert!(MOST_BYTES / size_of::<Flight>() < 1 << PLACE_BITS);
 
 /// A call that has waited this long hints at a change of leader, and follows one.
 pub const SLOW: Duration = Duration::from_millis(100);
-/// A call that has waited this long no longer counts against the window, as the protocol asks.
-pub const STUCK: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Flights {
     flights: Slab<Flight>,
-    /// By link.
-    in_window: Vec<Out>,
+    counts: Counts,
+    /// By link: of the calls that it has served, when the latest was sent.
+    latest_served: Vec<Option<Instant>>,
     serial: u64,
     has_slow_call: bool,
+}
+
+/// The calls that count against a window.
+#[derive(Default)]
+struct Counts {
+    by_link: Vec<Out>,
+    all: Out,
 }
 
 pub struct Flight {
@@ -53,7 +63,11 @@ fn place_of(tag: u64) -> usize {
 
 impl Flights {
     pub fn in_window(&self, link: usize) -> Out {
-        self.in_window.get(link).copied().unwrap_or_default()
+        self.counts.by_link.get(link).copied().unwrap_or_default()
+    }
+
+    pub fn in_all_windows(&self) -> Out {
+        self.counts.all
     }
 
     /// As of the last sweep.
@@ -71,27 +85,35 @@ impl Flights {
     }
 
     pub fn send(&mut self, call: Call, age: Age, links: &[Link], routes: &Routes, now: Instant) {
-        self.in_window.resize(links.len(), Out::default());
+        self.counts.by_link.resize(links.len(), Out::default());
         self.serial += 1;
         let tag = self.serial << PLACE_BITS | self.flights.vacant_key() as u64;
         let mut flight =
             Flight { call, tag, link: 0, stream: None, sent_at: now, age, is_in_window: false };
-        flight.send(links, routes, &mut self.in_window, now);
+        flight.send(links, routes, &mut self.counts, now);
         self.flights.insert(flight);
+    }
+
+    pub fn note_served(&mut self, link: usize, sent_at: Instant) {
+        if let Some(latest) = self.latest_served.get_mut(link) {
+            *latest = Some(sent_at).max(*latest);
+        }
     }
 
     /// The tag must be that of a call in flight.
     pub fn land(&mut self, tag: u64, response: Option<Response>) -> Call {
         let mut flight = self.flights.remove(place_of(tag));
-        flight.leave_window(&mut self.in_window);
+        flight.leave_window(&mut self.counts);
         flight.call.ending.response = response;
         flight.call
     }
 
     /// Sends again those whose stream or route has changed, and returns those that are over.
     pub fn sweep(&mut self, links: &[Link], routes: &Routes, now: Instant) -> Vec<Call> {
-        self.in_window.resize(links.len(), Out::default());
+        self.counts.by_link.resize(links.len(), Out::default());
+        self.latest_served.resize(links.len(), None);
         self.has_slow_call = false;
+        let mut has_made_room = vec![false; links.len()];
         let mut over = Vec::new();
         for (_, flight) in &mut self.flights {
             let (link, waited) = (&links[flight.link], now - flight.sent_at);
@@ -106,9 +128,13 @@ impl Flights {
             if flight.call.deadline <= now || is_due && flight.call.caller.is_closed() {
                 over.push((flight.tag, None));
             } else if is_due {
-                flight.send(links, routes, &mut self.in_window, now);
-            } else if waited >= STUCK {
-                flight.leave_window(&mut self.in_window);
+                flight.send(links, routes, &mut self.counts, now);
+            } else if waited >= limits::WINDOW_STUCK
+                && flight.is_in_window
+                && (self.latest_served[flight.link] > Some(flight.sent_at)
+                    || !std::mem::replace(&mut has_made_room[flight.link], true))
+            {
+                flight.leave_window(&mut self.counts);
             }
         }
         let over = over.into_iter().map(|(tag, response)| self.land(tag, response)).collect();
@@ -121,7 +147,7 @@ impl Flights {
 }
 
 impl Flight {
-    fn send(&mut self, links: &[Link], routes: &Routes, in_window: &mut [Out], now: Instant) {
+    fn send(&mut self, links: &[Link], routes: &Routes, counts: &mut Counts, now: Instant) {
         let left = self.call.deadline - now;
         let timeout = (left - MARGIN.min(left / 10)).min(limits::TIMEOUT);
         let call = proto::Call {
@@ -129,16 +155,20 @@ impl Flight {
             timeout_ms: (timeout.as_millis() as u32).max(1),
             request: Some(self.call.request.clone()),
         };
-        self.leave_window(in_window);
+        self.leave_window(counts);
         (self.link, self.sent_at, self.is_in_window) = (routes.target_of(&self.call), now, true);
-        in_window[self.link].add(self.call.kind(), self.age);
+        for out in [&mut counts.by_link[self.link], &mut counts.all] {
+            out.add(self.call.kind(), self.age);
+        }
         self.stream = links[self.link].send(call);
         self.call.ending.sends += u32::from(self.stream.is_some());
     }
 
-    fn leave_window(&mut self, in_window: &mut [Out]) {
+    fn leave_window(&mut self, counts: &mut Counts) {
         if std::mem::take(&mut self.is_in_window) {
-            in_window[self.link].remove(self.call.kind(), self.age);
+            for out in [&mut counts.by_link[self.link], &mut counts.all] {
+                out.remove(self.call.kind(), self.age);
+            }
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The calls that one coordinator has turned away, until they may go again.
 //!
 //! While a shard is away they can be a large crowd, which must not keep the coordinator busy saying
-//! no. So they take turns, at about the rate that its window stands for. Each one that is served lets
+//! no. So they take turns, at about the rate that the room in its window stands for, and so leave room for others. Each one that is served lets
 //! two more go, so the whole crowd follows within a few round trips of the shard's return.
 
-/// A window of them goes in this many rounds, which is about a quarter of a second.
+/// As many as there is room for go in this many rounds, which is about a quarter of a second.
 const ROUNDS_PER_WINDOW: usize = 12;
 
 pub struct Repeats<T> {
@@ -19,10 +19,6 @@ impl<T> Repeats<T> {
         Self { calls: Vec::new(), served: 0 }
     }
 
-    pub fn len(&self) -> usize {
-        self.calls.len()
-    }
-
     pub fn push(&mut self, call: T) {
         self.calls.push(call);
     }
@@ -33,9 +29,9 @@ impl<T> Repeats<T> {
     }
 
     /// Takes out the calls whose turn it is, and those that have expired.
-    pub fn next_round(&mut self, window: usize, has_expired: impl Fn(&T) -> bool) -> [Vec<T>; 2] {
+    pub fn next_round(&mut self, room: usize, has_expired: impl Fn(&T) -> bool) -> [Vec<T>; 2] {
         let expired = self.calls.extract_if(.., |call| has_expired(call)).collect();
-        let count = window.div_ceil(ROUNDS_PER_WINDOW) + 2 * std::mem::take(&mut self.served);
+        let count = room.div_ceil(ROUNDS_PER_WINDOW) + 2 * std::mem::take(&mut self.served);
         [self.calls.drain(..count.min(self.calls.len())).collect(), expired]
     }
 }

@@ -6,8 +6,8 @@
 //! An id that has been sent is tied to its decision group. A new one is not, and neither is a read.
 //! Those keep away from a group that has no leader, or whose leader is cut off, or silent or slow for this client.
 //! Of the other groups, only the first few are *open*: as many as the coordinators
-//! name. New work goes to the open group with the fewest calls outstanding. So a leader on a slower
-//! machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
+//! name. New work goes to the open group where it would wait least in the client, and of those to the one with the fewest
+//! calls outstanding. So a leader on a slower machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
 //! The [`Readers`] are chosen among the same groups.
 
 use std::sync::Arc;
@@ -74,15 +74,12 @@ pub struct Routes {
     targets: ByGroup<usize>,
     /// The decision groups that are fit for new work. There is at least one.
     fit: Vec<GroupId>,
-    /// These [laggards](crate::laggards) come last among them.
-    resting: Vec<GroupId>,
     guide: watch::Sender<Guide>,
 }
 
 impl Routes {
     pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
-        let (nodes, views, trusted, lags, needed, windows, targets, fit, resting) =
-            Default::default();
+        let (nodes, views, trusted, lags, needed, windows, targets, fit) = Default::default();
         let (first, in_use) = (topology.clone(), (topology.decision_groups_at(0).len(), 0));
         let mut routes = Self {
             topology,
@@ -97,7 +94,6 @@ impl Routes {
             in_use,
             targets,
             fit,
-            resting,
             guide,
         };
         routes.set_topology(first);
@@ -204,24 +200,17 @@ impl Routes {
         self.needed[coordinator] = groups;
     }
 
-    pub fn set_resting(&mut self, groups: Vec<GroupId>) {
-        if self.resting != groups {
-            self.resting = groups;
-            self.choose();
-        }
-    }
-
     pub fn set_window(&mut self, coordinator: usize, window: usize) {
         self.windows[coordinator] = window;
     }
 
-    /// Picks the group for new work. Those that tie take turns.
-    pub fn steer(&self, outstanding: &Outstanding) {
+    /// Picks the group for new work. `ahead` says behind how many calls it would wait in the client. Those that tie take turns.
+    pub fn steer(&self, outstanding: &Outstanding, ahead: impl Fn(GroupId) -> usize) {
         let open = self.open_groups();
         let closed = &self.fit[open.len()..];
-        let closed = &closed[..closed.partition_point(|it| !self.resting.contains(it))];
         self.guide.send_modify(|guide| {
-            let rank = |&group: &GroupId| (outstanding.all[group], group <= guide.next);
+            let rank =
+                |&group: &GroupId| (ahead(group), outstanding.all[group], group <= guide.next);
             guide.next = open.iter().copied().min_by_key(rank).expect("there is one");
             let is_full = outstanding.all[guide.next] >= self.windows[self.targets[guide.next]];
             guide.readers = Readers::choose(guide.next, is_full, open.len(), closed, outstanding);
@@ -229,7 +218,7 @@ impl Routes {
     }
 
     /// By most coordinators' word, since one of release 0.4 names all whenever a group has kept it waiting.
-    pub fn needed(&self) -> Option<usize> {
+    fn needed(&self) -> Option<usize> {
         let mut named = Vec::from_iter(self.needed.iter().copied().filter(|&it| it > 0));
         named.sort_unstable();
         named.get(named.len() / 2).copied()
@@ -260,7 +249,6 @@ impl Routes {
         });
         self.targets = targets.collect();
         self.fit = self.fit_groups(&leaders);
-        self.fit.sort_by_key(|group| self.resting.contains(group));
         self.guide.send_modify(|guide| {
             guide.leaders = leaders;
             guide.next = *self.fit.iter().find(|&&it| it == guide.next).unwrap_or(&self.fit[0]);
@@ -356,7 +344,8 @@ pub mod tests {
         let guide = guide();
         let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
         let open = |routes: &Routes| {
-            let turns = (0..4).map(|_| (routes.steer(&commits([0; 5])), guide.borrow().next.0).1);
+            let turns =
+                (0..4).map(|_| (routes.steer(&commits([0; 5]), |_| 0), guide.borrow().next.0).1);
             Vec::from_iter(std::collections::BTreeSet::from_iter(turns))
         };
         assert_eq!(open(&routes), [1, 2, 3, 4], "nothing is known yet");
@@ -372,8 +361,8 @@ pub mod tests {
         routes.set_view(0, view.into());
         routes.set_trusted(3, false);
         assert_eq!(open(&routes), [1, 2]);
-        routes.steer(&commits([0, 9, 8, 0, 0]));
-        routes.steer(&commits([0, 9, 8, 0, 0]));
+        routes.steer(&commits([0, 9, 8, 0, 0]), |_| 0);
+        routes.steer(&commits([0, 9, 8, 0, 0]), |_| 0);
         assert_eq!(guide.borrow().next.0, 2, "it has fewer calls outstanding");
     }
 
@@ -388,7 +377,7 @@ pub mod tests {
         let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
         // The later a group, the fewer calls it has, so the last open one is chosen.
         let last_open = |routes: &Routes| {
-            routes.steer(&commits([0, 9, 8, 7, 6]));
+            routes.steer(&commits([0, 9, 8, 7, 6]), |_| 0);
             guide.borrow().next.0
         };
         let led_by = |nodes: [u16; 5]| nodes.map(|node| Some(NodeId(node))).into();
@@ -409,9 +398,6 @@ pub mod tests {
         routes.set_lag(1, LAG_MARGIN);
         assert_eq!(last_open(&routes), 3, "a leader is slow");
         routes.set_lag(1, 0);
-        routes.set_resting(vec![GroupId(1)]);
-        assert_eq!(routes.open_groups(), [2, 3].map(GroupId), "one rests");
-        routes.set_resting(Vec::new());
         assert_eq!(last_open(&routes), 2);
         routes.set_view(2, led_by([3, 1, 1, 2, 3]));
         assert_eq!(last_open(&routes), 2, "two have one leader");
@@ -468,7 +454,7 @@ pub mod tests {
         routes.set_needed(1, 2);
         let reader = |routes: &Routes, outstanding: [usize; 5]| {
             let reads = vec![0, 0, 0, 0, outstanding[4]].into();
-            routes.steer(&Outstanding { reads, ..commits(outstanding) });
+            routes.steer(&Outstanding { reads, ..commits(outstanding) }, |_| 0);
             guide.borrow().readers.of_keys.0
         };
         assert_eq!(reader(&routes, [0, 9, 8, 0, 7]), 4);
@@ -476,9 +462,8 @@ pub mod tests {
         assert_eq!(reader(&routes, [0, 0, 1, 0, 0]), 1, "a quiet client wakes no other");
         assert_eq!(reader(&routes, [0, 9, 8, 7, 7]), 2, "ids are spread over all the groups");
 
-        routes.set_resting(vec![GroupId(4)]);
-        assert_eq!(reader(&routes, [0, 9, 8, 0, 0]), 3);
-        routes.set_trusted(2, false);
+        assert_eq!(reader(&routes, [0, 9, 8, 0, 0]), 4);
+        routes.set_trusted(3, false);
         assert_eq!(guide.borrow().readers.of_keys.0, 2, "a silent leader is left at once");
     }
 

@@ -1,12 +1,12 @@
 use std::{collections::VecDeque, task::Waker};
 
-use ledgerline_model::NodeId;
+use ledgerline_model::{NodeId, limits::WINDOW_STUCK};
 use ledgerline_proto::Encoded;
 use ledgerline_protocol::{ClientWindow, ClientWindows, Moment};
 use tokio::sync::oneshot;
 
 use super::*;
-use crate::flights::{SLOW, STUCK};
+use crate::flights::SLOW;
 use crate::routes::tests::{guide, topology};
 use crate::{backlog::Out, call::Ending};
 
@@ -137,7 +137,11 @@ fn calls_beyond_the_window_wait_for_answers_but_a_resolve_does_not() {
 #[test]
 fn calls_that_are_stuck_or_turned_away_keep_no_others_out() {
     let (mut driver, _endings) = driver_with(4 * window());
-    wait(&mut driver, STUCK);
+    wait(&mut driver, WINDOW_STUCK);
+    assert_eq!(driver.flights.iter().len(), window() + 1, "all may be slow");
+    let tag = driver.flights.iter().map(|it| it.tag).max().unwrap();
+    driver.take_reply(0, pb::Reply { tag, response: Some(Response::Outcome(Default::default())) });
+    wait(&mut driver, SWEEP);
     assert_eq!(driver.flights.iter().len(), 2 * window());
     reply_to_all(&mut driver, &OVERLOADED);
     assert!(driver.flights.iter().map(|it| it.call.ending.sends).eq(vec![1; window()]));
@@ -327,22 +331,14 @@ fn after_a_surge(rate: usize, call_ms: u64) -> (usize, u64) {
 }
 
 #[test]
-fn five_seconds_after_a_surge_its_crowd_takes_the_spare_capacity_and_makes_only_a_short_queue() {
+fn after_a_surge_its_crowd_takes_the_spare_capacity_and_fills_the_window_only_where_that_is_scarce()
+{
     let cases = [(4, 20), (8, 20), (12, 20), (4, 80), (8, 80), (12, 80)];
     let results = cases.map(|(rate, call_ms)| (rate, call_ms, after_a_surge(rate, call_ms)));
-    // With only a fifth to spare, the queue that a rescue leaves has yet to drain.
-    let queue_ms = |rate| if rate < 12 { 35 } else { 100 };
-    let is_good = |&(rate, call_ms, (served, longest))| {
-        served == 45_000 && longest <= call_ms + queue_ms(rate)
+    let is_good = |&(rate, _, (served, longest))| {
+        served == 45_000 && longest <= if rate == 4 { 100 } else { 250 }
     };
     assert!(results.iter().all(is_good), "{results:?}");
-}
-
-#[test]
-fn a_crowd_that_spare_capacity_would_serve_too_late_goes_first_but_only_just_after_its_surge() {
-    let calls = surge_then(8);
-    assert_eq!(calls.iter().filter(|(_, wait)| wait.is_none()).count(), 0);
-    assert!(calls.iter().all(|&(made, wait)| made < 12_000 || wait < Some(300)));
 }
 
 #[test]

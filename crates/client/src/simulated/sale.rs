@@ -118,22 +118,35 @@ impl Sale {
         nodes.iter().for_each(|&node| self.sim.cluster.resume(node, Duration::ZERO));
     }
 
+    /// Three times as many buyers come.
+    pub async fn surge_for(&mut self, time: Duration) {
+        self.scene.buyers *= 3;
+        self.run_for(time).await;
+        self.scene.buyers /= 3;
+    }
+
     /// The load then goes on until all who came have been served or have left, so none gains by its end.
     pub async fn watch(&mut self, time: Duration) -> Seen {
         let (first, sold_before) = (self.buyers.len(), self.sold.load(Relaxed));
         self.run_for(time).await;
         let sold = self.sold.load(Relaxed) - sold_before;
-        let (buyers, mut waits) = (self.buyers.split_off(first), Vec::new());
+        let buyers = self.buyers.split_off(first);
         let seconds = buyers.chunks(self.scene.buyers as usize);
         let groups = percentile(75, seconds.map(groups_of).collect());
+        let waits = self.waits_of(buyers).await;
+        let gave_up = waits.iter().filter(|&&it| it >= PATIENCE).count();
+        Seen { sold, came: waits.len(), gave_up, groups, median_wait: percentile(50, waits) }
+    }
+
+    async fn waits_of(&mut self, buyers: Vec<Buyer>) -> Vec<Duration> {
+        let mut waits = Vec::new();
         for Buyer { wait, .. } in buyers {
             while !wait.is_finished() {
                 self.run_for(ms(1)).await;
             }
             waits.push(wait.await.expect("no buyer panics").unwrap_or(PATIENCE));
         }
-        let gave_up = waits.iter().filter(|&&it| it >= PATIENCE).count();
-        Seen { sold, came: waits.len(), gave_up, groups, median_wait: percentile(50, waits) }
+        waits
     }
 
     /// Two seats, which nobody else wants.

@@ -12,9 +12,10 @@ const STOPPAGE: Duration = Duration::from_millis(5_500);
 const RECOVERY: Duration = Duration::from_secs(5);
 const WATCH: Duration = Duration::from_secs(10);
 
-/// The disk is the limit. With no fault, buyers begin to give up between 660 and 680 a second.
+/// Of a disk that is the limit. With no fault, buyers begin to give up between 660 and 680 a second.
+const CAPACITY: u64 = 660;
 const NEARLY_FULL: Scene =
-    Scene { buyers: 660 * 85 / 100, others: 0, shards: 2, syncs: 5_000, write: us(1_200) };
+    Scene { buyers: CAPACITY * 85 / 100, others: 0, shards: 2, syncs: 5_000, write: us(1_200) };
 /// The disk and the two applications of `testing/defects/slow-commits-keep-all-groups-open.py`.
 const TWO_APPLICATIONS: Scene =
     Scene { buyers: 1_100, others: 150, shards: 6, syncs: 4_000, write: Duration::ZERO };
@@ -61,4 +62,15 @@ async fn two_applications_are_carried_with_no_stoppage() {
 #[tokio::test(start_paused = true)]
 async fn two_applications_are_carried_again_after_a_stoppage() {
     is_carried(TWO_APPLICATIONS, Some(STOPPAGE)).await;
+}
+
+/// The surge leaves more buyers than can ever be served. Each commit that is not made, or not heard of, is one more who gives up.
+#[tokio::test(start_paused = true)]
+async fn after_a_long_surge_no_more_give_up_than_the_cluster_has_no_room_for() {
+    let mut sale = Sale::begin(Scene { buyers: CAPACITY * 2 / 3, ..NEARLY_FULL }).await;
+    sale.surge_for(ms(12_000)).await;
+    let after = sale.watch(RECOVERY).await;
+    println!("after: {after}");
+    assert!(100 * after.sold as u64 >= 90 * CAPACITY * RECOVERY.as_secs(), "{after}");
+    assert_eq!(after.gave_up, 0, "{after}");
 }
