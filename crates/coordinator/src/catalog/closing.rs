@@ -108,7 +108,10 @@ impl Closer {
                 && shared.clock.now - self.last_reopened[group.id] >= SILENCE
                 && !group.members.iter().any(may_be_led)
         };
-        shared.topology.decision_groups().iter().find(is_silent).map(|group| group.id)
+        // This runs in every turn, so it looks at the members of no group that has been heard from.
+        let is_quiet = |group: &&Group| shared.directory.silence_of(group.id) >= SILENCE;
+        let groups = shared.topology.decision_groups().iter();
+        groups.filter(is_quiet).find(is_silent).map(|group| group.id)
     }
 
     pub fn close(&mut self, group: GroupId, at: Timestamp) {
