@@ -60,7 +60,7 @@ impl Coordinator {
         let lends = &mut self.decision_replicas.lent_from_bytes;
         let busy = self.thread_load.busy();
         let busy_groups = cores::busy_groups(outcomes.into_iter());
-        waves.company = self.company.handle_period(busy_groups, busy, clock.now);
+        waves.company = self.company.handle_period(busy_groups, (busy, contention), clock.now);
         *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
             .then_some(tuning.lent_entry_bytes);
         self.sockets.handle_period((busy, contention), tuning, clock.now);

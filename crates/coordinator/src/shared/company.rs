@@ -1,8 +1,8 @@
 //! What a node does about the other groups' ticks.
 //!
-//! Each tick of a group costs every member some packets, wake-ups and syncs, however little is in it. With eleven groups at
+//! Each tick of a group costs every member some packets, wake-ups and syncs, however little is in it. With many groups at
 //! work, that is most of what a core thread does. A leader cannot see its followers' threads, but they follow the same
-//! groups as it does, so its own stands for theirs. `journal/following-many-groups.md` has the measurements.
+//! groups as it does, so its own stands for theirs. `journal/long-ticks-on-separate-machines.md` has the measurements.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use super::cores::Debounced;
 
 /// The leaders of fewer are busy with their own work.
 const MANY_GROUPS: usize = 5;
-/// Long ticks take a thread from the first share of its time to a little above the second.
+/// Long ticks begin and end at these shares of a thread's time. They take it from the first to a little above the second.
 const FULL: f64 = 0.8;
 const EASY: f64 = 0.45;
 const BEGINS_AFTER: Duration = Duration::from_millis(300);
@@ -35,12 +35,17 @@ pub struct CompanyWatch {
 }
 
 impl CompanyWatch {
-    /// `busy` is the share of its time for which the thread runs.
-    pub fn handle_period(&mut self, busy_groups: usize, busy: f64, now: Moment) -> Company {
+    /// Takes the shares of its time for which the thread runs, and queues for a core. A message waits for it through both.
+    pub fn handle_period(
+        &mut self,
+        busy_groups: usize,
+        (busy, contention): (f64, f64),
+        now: Moment,
+    ) -> Company {
         let waits = [BEGINS_AFTER, ENDS_AFTER];
         let are_many = self.are_many.after(busy_groups >= MANY_GROUPS, waits, now);
         let limit = if self.is_full.is_on() { EASY } else { FULL };
-        match (are_many, self.is_full.after(are_many && busy >= limit, waits, now)) {
+        match (are_many, self.is_full.after(are_many && busy + contention >= limit, waits, now)) {
             (false, _) => Company::Few,
             (true, false) => Company::Many,
             (true, true) => Company::TooMany,
@@ -54,12 +59,17 @@ mod tests {
     use crate::shared::thread_load::PERIOD;
 
     /// Each change in a minute. `load` gives a period's busy groups, and what the thread would take with short ticks.
+    /// It queues for a core for a quarter of that.
     fn changes(load: impl Fn(u32) -> (usize, f64)) -> Vec<(u32, Company)> {
         let (mut watch, mut company) = (CompanyWatch::default(), Few);
         Vec::from_iter((0..600).filter_map(|period| {
             let (groups, busy) = load(period);
             let busy = if company == TooMany { 0.6 * busy } else { busy };
-            let next = watch.handle_period(groups, busy, Moment(0) + PERIOD * period);
+            let next = watch.handle_period(
+                groups,
+                (0.75 * busy, 0.25 * busy),
+                Moment(0) + PERIOD * period,
+            );
             (std::mem::replace(&mut company, next) != next).then_some((period, next))
         }))
     }

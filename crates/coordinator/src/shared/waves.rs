@@ -45,8 +45,8 @@ const LONGEST_TICK: Duration = Duration::from_micros(5_500);
 const MOST_STRETCH: f64 = 3.0;
 /// And at least so many times, where cores are [`Cores::Contested`].
 const CONTESTED_STRETCH: f64 = 2.0;
-/// And among [`Company::TooMany`]. Such a tick has room for a whole commit, so it made waits shorter than one of 2.
-const COMPANY_STRETCH: f64 = 2.5;
+/// And among [`Company::TooMany`]. On separate machines, waits were longer with 2.5 and with 6.
+const COMPANY_STRETCH: f64 = 4.0;
 /// A parcel and an entry are four syncs in a row, with their seals. In a tick shorter than this many, each finds the logs
 /// still writing the other.
 const SYNCS_WITH_A_PARCEL: u32 = 6;
