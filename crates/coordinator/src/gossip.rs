@@ -57,15 +57,16 @@ impl Coordinator {
         let is_pressed = cores.must_share_the_work(self.thread_load.busy());
         *cores = if is_pressed { cores::Cores::Spare } else { by_contention };
         waves.set_contention(contention, *cores);
-        let lends = &mut self.decision_replicas.lent_from_bytes;
         let busy = self.thread_load.busy();
         let busy_groups = cores::busy_groups(outcomes.into_iter());
         waves.company = self.company.handle_period(busy_groups, (busy, contention), clock.now);
-        *lends = cores::is_worth_lending(lends.is_some(), busy, contention, tuning)
-            .then_some(tuning.lent_entry_bytes);
         self.sockets.handle_period((busy, contention), tuning, clock.now);
         let is_home =
             |&node: &NodeId| topology.node(node).shares_a_machine_with(topology.node(self.me));
         waves.has_rivals = topology.coordinators().iter().filter(|it| is_home(it)).count() > 1;
+        let is_alone = !topology.nodes().any(|it| it != self.me && is_home(&it));
+        let lends = &mut self.decision_replicas.lent_from_bytes;
+        *lends = cores::is_worth_lending(lends.is_some(), (busy, contention), is_alone, tuning)
+            .then_some(tuning.lent_entry_bytes);
     }
 }

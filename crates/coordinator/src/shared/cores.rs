@@ -15,6 +15,9 @@ const BUSY_OUTCOMES: usize = 30;
 const MANY_GROUPS: usize = 3;
 /// A thread that queues for a core for less than this share of its time may leave work to others.
 const ROOMY: f64 = 0.08;
+/// A node that is alone on a machine of so many cores has one idle, however long its thread queues: whoever that wakes
+/// tends to take its core. See `journal/long-ticks-on-separate-machines.md`.
+const CORES_FOR_LOANS: u32 = 4;
 /// On machines of four, such a thread made the waits longer: `journal/a-thread-for-the-network.md`.
 const CORES_FOR_A_NETWORK_THREAD: u32 = 6;
 /// The sockets move to their own thread, and back, once that has been better for so long without a break. A burst of
@@ -67,10 +70,17 @@ pub fn busy_groups(outcomes: impl Iterator<Item = usize>) -> usize {
 }
 
 /// Whether [other threads](crate::decision::replicas) are to apply the followers' entries. A loan costs two wake-ups, so
-/// it pays only if the core thread is `busy` for most of its time, and seldom queues for a core.
-pub fn is_worth_lending(is_lending: bool, busy: f64, contention: f64, tuning: &Tuning) -> bool {
+/// it pays only if the core thread is `busy` for most of its time, and another core is free. `is_alone` says that no
+/// other node runs on this machine.
+pub fn is_worth_lending(
+    is_lending: bool,
+    (busy, contention): (f64, f64),
+    is_alone: bool,
+    tuning: &Tuning,
+) -> bool {
     let slack = if is_lending { 2.0 } else { 1.0 };
-    busy * slack >= tuning.lends_when_busy && contention < ROOMY * slack
+    let has_room = is_alone && tuning.cores >= CORES_FOR_LOANS || contention < ROOMY * slack;
+    busy * slack >= tuning.lends_when_busy && has_room
 }
 
 /// The same for a thread that serves the sockets. That takes about half of the core thread's work, but costs every
@@ -170,14 +180,19 @@ mod tests {
 
     #[test]
     fn only_a_busy_thread_on_a_machine_with_room_lends_and_the_relief_does_not_end_that() {
-        let mut is_lending = false;
         let periods =
             [(0.4, 0.0), (0.7, 0.15), (0.7, 0.02), (0.4, 0.07), (0.2, 0.0), (0.9, 0.0), (0.8, 0.2)];
-        let states = periods.map(|(busy, contention)| {
-            is_lending = is_worth_lending(is_lending, busy, contention, &Tuning::default());
-            is_lending
-        });
-        assert_eq!(states, [false, false, true, true, false, true, false]);
+        let states = |is_alone, cores| {
+            let (mut is_lending, tuning) = (false, Tuning { cores, ..Tuning::default() });
+            periods.map(|load| {
+                is_lending = is_worth_lending(is_lending, load, is_alone, &tuning);
+                is_lending
+            })
+        };
+        for (is_alone, cores) in [(false, 32), (true, 2)] {
+            assert_eq!(states(is_alone, cores), [false, false, true, true, false, true, false]);
+        }
+        assert_eq!(states(true, 4), [false, true, true, true, false, true, true]);
     }
 
     #[test]
