@@ -196,6 +196,7 @@ The code of a design that lost is often a patch beside its page.
 - [A thread for a coordinator's network](a-thread-for-the-network.md)
 - [Eleven groups, and threads for their followers and sockets](threads-for-the-groups.md)
 - [Following many groups: fewer rounds, and long ticks for a full thread](following-many-groups.md)
+- [Long ticks and loans on separate machines](long-ticks-on-separate-machines.md)
 - [What a write costs, and the ways to make fewer that were not worth it](what-a-write-costs.md)
 - [The API moves batches, not requests](the-api-moves-batches.md)
 - [What a checkout costs before it reaches a node](cost-at-the-edge.md)

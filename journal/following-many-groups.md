@@ -3,7 +3,7 @@
 **Problem.** [On 54 machines](where-the-time-goes.md) every coordinator's core thread was 0.7 to 0.8 busy from 80,000 checkouts a second on, with a tenth of the load each.
 The sockets also moved to their own thread and back 160 times in two minutes.
 
-**Every gain below is from the simulator.** Nothing here has run on separate machines.
+**Every gain below is from the simulator.** [Runs on separate machines](long-ticks-on-separate-machines.md) have since changed when ticks are long, and how long.
 
 ## Where the time goes
 

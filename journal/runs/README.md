@@ -17,6 +17,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Reading registrars, farewells, restores and the last speed work](reading-registrars-and-farewells.md)
 - [The check of the promises, while the system changes](promises-while-the-system-changes.md)
 - [Scale and faults on 54 machines and more, after the commit path was rebuilt](scale.md)
+- [Separate machines after 0.4: how many groups, and where the time goes](separate-machines-after-0.4.md)
 - [The check of the promises, on `2d603e10`](promises-on-the-final-build.md)
 - [The check of the promises, from `ba3270a2` to `a5a4be66`](promises-after-the-last-fixes.md)
 - [Healing and growing, against their goals](healing-and-growing.md)
