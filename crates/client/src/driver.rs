@@ -10,7 +10,7 @@
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use ledgerline_model::{ByGroup, GroupId, Topology, limits::WINDOW_SPAN};
+use ledgerline_model::{ByGroup, GroupId, Topology};
 use ledgerline_proto::pb::{self, reply::Response};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
@@ -198,13 +198,9 @@ impl Driver {
         }
     }
 
-    /// Calls that are merely in the network load nobody. If they counted, a distant client's window
-    /// could not grow, and its new calls alone would fill it.
     fn window_of(&self, group: GroupId) -> Window {
         let link = self.routes.target(Route::Leader(group));
-        let (size, round_trip) = (self.links[link].window(), SWEEP * self.links[link].distance());
-        let in_the_network = (size as f64 * round_trip.div_duration_f64(WINDOW_SPAN)) as usize;
-        Window { size: size + in_the_network, out: self.flights.in_window(link) }
+        Window { size: self.links[link].window_from_here(), out: self.flights.in_window(link) }
     }
 
     /// The groups take turns, because one coordinator may lead several.
@@ -267,11 +263,11 @@ impl Driver {
                 if call.ending.sends > 1 {
                     self.repeats[from][usize::from(call.is_question())].note_served();
                 }
-                if let Route::Leader(group) = call.route
-                    && call.was_served()
-                {
+                if call.was_served() {
                     self.flights.note_served(from, sent_at);
-                    self.backlogs[group].note_served(self.now);
+                    if let Route::Leader(group) = call.route {
+                        self.backlogs[group].note_served(self.now);
+                    }
                 }
                 self.end(call);
             }
@@ -300,6 +296,8 @@ impl Driver {
         self.next_sweep = self.now + SWEEP;
         self.sweep_links();
         self.routes.sweep();
+        // Each in turn has the first of the room that a sweep makes.
+        self.decision_groups.rotate_left(1);
 
         for call in self.flights.sweep(&self.links, &self.routes, self.now) {
             self.end(call);

@@ -2,7 +2,7 @@
 //!
 //! A call counts until it is answered, or is seen to be *stuck*: it has waited for long, and a later one has been served.
 //! It then waits for a key or a shard, and must not keep the others out. Where all calls wait, more would only add to the
-//! cluster's work, so they all count. Just one stops counting in each sweep, and the call that takes its place may show the rest up.
+//! cluster's work, so they all count. Each sweep makes room among them for just one more, which may show the rest up.
 
 use std::time::Duration;
 
@@ -113,7 +113,6 @@ impl Flights {
         self.counts.by_link.resize(links.len(), Out::default());
         self.latest_served.resize(links.len(), None);
         self.has_slow_call = false;
-        let mut has_made_room = vec![false; links.len()];
         let mut over = Vec::new();
         for (_, flight) in &mut self.flights {
             let (link, waited) = (&links[flight.link], now - flight.sent_at);
@@ -132,7 +131,7 @@ impl Flights {
             } else if waited >= limits::WINDOW_STUCK
                 && flight.is_in_window
                 && (self.latest_served[flight.link] > Some(flight.sent_at)
-                    || !std::mem::replace(&mut has_made_room[flight.link], true))
+                    || self.counts.by_link[flight.link].all >= link.window_from_here())
             {
                 flight.leave_window(&mut self.counts);
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use ledgerline_model::Rejection;
+use ledgerline_model::{Rejection, limits::WINDOW_SPAN};
 use ledgerline_proto::pb::{self, reply::Response};
 use ledgerline_proto::{BATCH_BYTES, BATCH_CALLS, Call, Encoded};
 use prost::Message;
@@ -113,6 +113,13 @@ impl Link {
 
     pub fn window(&self) -> usize {
         self.window
+    }
+
+    /// With the calls that are merely in the network, which load nobody. If those counted, a distant client's
+    /// window could not grow, and its new calls alone would fill it.
+    pub fn window_from_here(&self) -> usize {
+        let round_trip = SWEEP * self.distance();
+        self.window + (self.window as f64 * round_trip.div_duration_f64(WINDOW_SPAN)) as usize
     }
 
     /// In sweeps, how long the coordinator takes to answer at best. A hiccup does not show in it.

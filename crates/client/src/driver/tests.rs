@@ -148,6 +148,16 @@ fn calls_that_are_stuck_or_turned_away_keep_no_others_out() {
 }
 
 #[test]
+fn a_commit_passes_stuck_calls_that_are_far_beyond_the_window() {
+    let (mut driver, _) = driver_with(0);
+    let question = |_| start(&mut driver, Encoded::Resolve("".into()));
+    let _questions = Vec::from_iter((0..4 * window()).map(question));
+    let _commit = start(&mut driver, COMMIT);
+    wait(&mut driver, WINDOW_STUCK);
+    assert!(driver.flights.iter().any(|it| !it.call.is_question()));
+}
+
+#[test]
 fn a_crowd_that_is_turned_away_comes_back_in_turn_until_its_time_is_up() {
     let (mut driver, mut endings) = driver_with(4 * window());
     while driver.bytes > 0 {
