@@ -185,6 +185,7 @@ The code of a design that lost is often a patch beside its page.
 - [Packing entries and runs](packing.md)
 - [Writing a large value once](values-written-once.md)
 - [Fewer bytes in the decision logs](fewer-bytes-in-the-decision-logs.md)
+- [Parcels and archivers](parcels-and-archivers.md)
 - [Taking turns at a shared disk](turns-at-the-disk.md)
 - [A shared disk that falls behind](a-disk-that-falls-behind.md)
 - [What slows a sync](what-slows-a-sync.md)

@@ -1,7 +1,7 @@
 # Fewer bytes in the decision logs
 
 Each member of a decision group of twelve logs a quarter of the bodies, as part of a Raft entry. That [took a checkout](#measurements) from 10.7 KB in all to 7.3.
-It saves nothing while the change feed or an archiver has the log kept. [What is only argued](#evidence) is listed at the end.
+It saves nothing while the change feed has the log kept. Nor did it beside an archiver, until [rule 8 was changed](parcels-and-archivers.md). [What is only argued](#evidence) is listed at the end.
 
 ## The problem
 

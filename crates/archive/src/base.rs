@@ -3,8 +3,9 @@
 //! The decision groups come first. A commit that their checkpoints no longer have is in its shard's log
 //! by then, and so in any later checkpoint of that shard. All others are in the archive.
 
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::RefCell, io, pin::pin, sync::Arc, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::select, stream};
@@ -82,8 +83,15 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         Ok(Self { source, archive, report, reader, number, inherited, intact, lenders })
     }
 
-    /// `start` is the archive's last segment. The cluster had these `losses` before that.
-    pub async fn take(&self, start: &Summary, losses: &Losses) -> Result<Base> {
+    /// `start` is the archive's last segment. The cluster had these `losses` before that. It sets `is_at_coordinators` for as
+    /// long as it copies their groups.
+    pub async fn take(
+        &self,
+        start: &Summary,
+        losses: &Losses,
+        is_at_coordinators: &Cell<bool>,
+    ) -> Result<Base> {
+        is_at_coordinators.set(true);
         let layout = self.layout().await?;
         (self.report)(Progress::Step("Copying each group's files", layout.groups.len() as u64));
         let groups = layout.coordinator_groups().zip(&start.cursors);
@@ -92,6 +100,7 @@ impl<'a, S: Source, P: Place> BaseTaker<'a, S, P> {
         };
         let copies = stream::iter(groups).map(copy).buffer_unordered(GROUPS_AT_ONCE);
         let mut parts: Vec<Part> = copies.try_collect().await?;
+        is_at_coordinators.set(false);
 
         // By shard, and then by decision group.
         let mut dropped = BTreeMap::<GroupId, ByGroup<FeedOffset>>::new();

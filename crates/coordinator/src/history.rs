@@ -1,5 +1,7 @@
 //! A decision group's log and checkpoints, as readers outside the group see them, and what a restored group begins with.
 
+mod parcels;
+
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
@@ -13,13 +15,14 @@ use ledgerline_storage::Table;
 use ledgerline_storage::table::{Retention, Verdict};
 use smallvec::SmallVec;
 
+pub use self::parcels::{make_whole, parcels_in};
 pub use crate::catalog::restored::{RestoredCatalog, dates_in};
 use crate::decision::bodies::Bodies;
 use crate::decision::breaks::Break;
 use crate::decision::heads::Records;
 use crate::decision::outcomes::{self, Decided, Record, State};
 
-/// No replica lends such an entry or checkpoint.
+/// No archive has such an entry or checkpoint.
 const REFERS_TO_A_PARCEL: Malformed = Malformed::DeserializeBadEncoding;
 
 /// An id and its outcome.
@@ -148,6 +151,8 @@ fn facts_with(entry: &AppliedEntry, named: &Named) -> Result<Vec<Fact>, Malforme
             | Record::Newest(_)
             | Record::Close(_)
             | Record::Bodies { .. }
+            | Record::Whole { .. }
+            | Record::Forgo(_)
             | Record::Hold(_) => continue,
         });
     }
@@ -160,10 +165,10 @@ pub fn changes(
     named: &Named,
     within: Range<Timestamp>,
     most_bytes: usize,
-) -> ChangePage {
+) -> Option<ChangePage> {
     let (mut through, mut commits) = (within.start, Vec::new());
     for entry in &entries[entries.partition_point(|it| it.mark <= within.start)..] {
-        for (decision, branches) in decisions_with(entry, named).expect("it has been applied") {
+        for (decision, branches) in decisions_with(entry, named).ok()? {
             let is_wanted = |&at: &Timestamp| within.start < at && at <= within.end;
             let Some(at) = decision.committed_at().filter(is_wanted) else { continue };
             let branches = branches.iter().map(|(shard, it, _)| (*shard, it[..].into())).collect();
@@ -174,7 +179,7 @@ pub fn changes(
             break;
         }
     }
-    ChangePage { through, commits: commits.into() }
+    Some(ChangePage { through, commits: commits.into() })
 }
 
 /// The log's mark as of a checkpoint, and its feeds.

@@ -141,7 +141,7 @@ impl Lenders {
             for passed_over in (current..).take(group.members.len()).filter(is_up) {
                 has_hedged.store(true, Relaxed);
                 match ask(replicas, (member(group, passed_over), group), borrow, patience).await {
-                    Ok(Lent::NotYet | Lent::NotKept) | Err(_) => {}
+                    Ok(Lent::NotYet | Lent::NotKept | Lent::AskTheLeader) | Err(_) => {}
                     Ok(lent) => {
                         self.passed_over.store(passed_over, Relaxed);
                         return lent;
@@ -162,7 +162,7 @@ impl Lenders {
         // Other readers may move on meanwhile, and this one must still ask each replica once.
         for passed_over in (self.passed_over.load(Relaxed)..).take(group.members.len()) {
             match ask(replicas, (member(group, passed_over), group), borrow, patience).await {
-                Ok(Lent::NotYet) => {}
+                Ok(Lent::NotYet | Lent::AskTheLeader) => {}
                 Ok(Lent::NotKept) => refusals += 1,
                 Ok(lent) => return Ok(Ok(lent)),
                 Err(error) => last_error = Some(error),

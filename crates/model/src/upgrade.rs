@@ -98,6 +98,8 @@ impl ClusterVersion {
     pub const NAMED_REMOVALS: Self = Self(19);
     /// An archive's base says which replicas it was copied from.
     pub const NOTED_LENDERS: Self = Self(19);
+    /// A continuous archiver may read entries that name parcels, which stay live until it has.
+    pub const ARCHIVED_PARCELS: Self = Self(19);
     /// The caller of an order that can be taken back says when it began.
     pub const DATED_ORDERS: Self = Self(19);
     /// The layout may keep the cluster file's [note](crate::layout::Layout::shared_hosts) that hosts are shared.

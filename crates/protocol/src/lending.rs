@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use ledgerline_model::loss::{Cause, Loss};
-use ledgerline_model::{GroupId, Timestamp};
+use ledgerline_model::{GroupId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Has a decision group's leader move its mark and note a hold. It answers once the hold is in the log.
@@ -31,13 +31,35 @@ pub enum Hold {
     Release {
         reader: u64,
     },
+    /// A continuous [`Self::Log`] whose reader asks for [`Borrow::LogWithParcels`], and needs no checkpoint at present.
+    /// It needs cluster version 19.
+    LogWithParcels {
+        reader: u64,
+        after: u64,
+    },
 }
 
 impl Hold {
     pub fn reader(self) -> Option<u64> {
         match self {
             Self::Feed => None,
-            Self::Log { reader, .. } | Self::Release { reader } => Some(reader),
+            Self::Log { reader, .. }
+            | Self::LogWithParcels { reader, .. }
+            | Self::Release { reader } => Some(reader),
+        }
+    }
+
+    pub fn takes_parcels(self) -> bool {
+        matches!(self, Self::LogWithParcels { .. })
+    }
+
+    /// The hold that keeps as much, and takes no parcels.
+    pub fn plain(self) -> Self {
+        match self {
+            Self::LogWithParcels { reader, after } => {
+                Self::Log { reader, after, is_continuous: true }
+            }
+            _ => self,
         }
     }
 }
@@ -59,6 +81,8 @@ pub enum Borrow {
     Return { reader: u64 },
     /// Answered with [`Lent::Losses`], from cluster version 15 on.
     Losses,
+    /// Of a decision group, from cluster version 19 on. Answered with [`Lent::LogWithParcels`] or [`Lent::AskTheLeader`].
+    LogWithParcels { after: LogCursor },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +101,17 @@ pub enum Lent {
     Losses(Vec<AcceptedLoss>),
     /// For a reader that also reads the decision groups up to this one. It needs cluster version 18.
     ChangesAmong(GroupId, ChangePage),
+    /// Any other parcel that these entries name has been logged whole, in one of them or a later one.
+    LogWithParcels(Box<Stretch>, Vec<LentParcel>),
+    /// Another replica can lend it at less cost.
+    AskTheLeader,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LentParcel {
+    pub term: Term,
+    pub number: u64,
+    pub bodies: Bytes,
 }
 
 /// A loss that a group has gone on from. Archives hold these, so the encoding is frozen.

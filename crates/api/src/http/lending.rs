@@ -65,7 +65,7 @@ impl Api {
         through: Timestamp,
     ) -> Result<(), Response> {
         let calls = holds.into_iter().map(|(group, hold)| async move {
-            let is_repeated = matches!(hold, Hold::Log { .. });
+            let is_repeated = matches!(hold.plain(), Hold::Log { .. });
             let timeout = if is_repeated { FOLLOW_TIMEOUT } else { LOGGING_TIMEOUT };
             let request = Request::Follow(Follow { group, through, hold });
             matches!(self.node.call(request, timeout).await, Response::Done) || is_repeated

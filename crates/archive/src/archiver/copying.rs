@@ -8,9 +8,10 @@ use futures_util::future::{join_all, select};
 use ledgerline_follow::{Lenders, NotKept, end_of_log};
 use ledgerline_model::layout::{ClusterVersion, Layout};
 use ledgerline_model::{ByGroup, Group, GroupId, GroupKind, Timestamp, Topology};
-use ledgerline_protocol::lending::{Borrow, Hold, Lent, LogCursor, Stretch};
+use ledgerline_protocol::lending::{Borrow, Hold, Lent, LogCursor};
 use ledgerline_replica::lending::cursor_after;
 
+use super::assembly::{Assembled, Assembly, as_it_is};
 use super::draft::{Asked, Draft, lowest_mark};
 use super::{Archiver, IDLE_PERIOD, PERIOD, RETRY_AFTER, catalog_index};
 use crate::dates::ReadIn;
@@ -95,7 +96,7 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
         });
         let (mut has_more, mut setback, mut lost) = (false, None, None);
         for (group, stretches, end) in join_all(reads).await {
-            if let Some(first) = stretches.first() {
+            if let Some((first, _)) = stretches.first() {
                 draft.read_from[group.id] = first.after.mark;
             }
             for stretch in stretches {
@@ -176,7 +177,7 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
         if catalog_index(&draft.segment.summary) < end.index {
             let next = Borrow::Log { after: draft.segment.summary.cursors[0].1 };
             if let Lent::Log(stretch) = self.source.borrow(node, Topology::CATALOG, next).await? {
-                draft.add(Topology::CATALOG, *stretch)?;
+                draft.add(Topology::CATALOG, as_it_is(*stretch))?;
             }
         }
         Ok(())
@@ -221,14 +222,15 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
         lenders: &Lenders,
         mut after: LogCursor,
         fresh: Timestamp,
-        stretches: &mut Vec<Stretch>,
+        stretches: &mut Vec<Assembled>,
     ) -> Result<Result<bool, NotKept>> {
         let is_catalog = group.kind == GroupKind::Catalog;
         let (patience, mut bytes) = (if is_catalog { Duration::ZERO } else { PATIENCE }, 0);
         // If the request for the watermark was lost, other entries may keep coming without it.
         let began = self.source.now();
         let has_time = || self.source.now().abs_diff(began) < PERIOD;
-        while after.mark < fresh && bytes < GROUP_BYTES && has_time() {
+        let mut assembly = Assembly::default();
+        while after.mark < fresh && bytes < GROUP_BYTES && has_time() || assembly.is_waiting() {
             // Its log has no mark. A replica that is behind costs only time, since the next round has another.
             if is_catalog {
                 let end = lenders.borrow(self.source, group, Borrow::End, patience).await;
@@ -237,19 +239,34 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
                     break;
                 }
             }
-            match lenders.borrow(self.source, group, Borrow::Log { after }, patience).await {
+            let next = match self.may_take_parcels() && !is_catalog {
+                true => Borrow::LogWithParcels { after },
+                false => Borrow::Log { after },
+            };
+            let assembled = match lenders.borrow(self.source, group, next, patience).await {
                 Ok(Ok(Lent::Log(stretch))) => {
                     after = cursor_after(&stretch, stretch.entries.len());
-                    bytes += stretch.entries.iter().map(|it| it.data.len()).sum::<usize>();
-                    stretches.push(*stretch);
+                    vec![(*stretch, after)]
+                }
+                Ok(Ok(Lent::LogWithParcels(stretch, parcels))) => {
+                    after = cursor_after(&stretch, stretch.entries.len());
+                    assembly.add(*stretch, parcels)?
                 }
                 Ok(Ok(other)) => bail!("{} answered {other:?}", group.name),
                 Ok(Err(NotKept)) => return Ok(Err(NotKept)),
                 Err(_) if is_catalog => break,
                 Err(error) => return Err(error),
-            }
+            };
+            let entries = assembled.iter().flat_map(|it| &it.0.entries);
+            bytes += entries.map(|it| it.data.len()).sum::<usize>();
+            stretches.extend(assembled);
         }
         Ok(Ok(bytes >= GROUP_BYTES))
+    }
+
+    fn may_take_parcels(&self) -> bool {
+        let layout = self.stored_layout.borrow();
+        layout.as_ref().is_some_and(|it| it.versions.active >= ClusterVersion::ARCHIVED_PARCELS)
     }
 
     /// Goes on from where the logs end now.
@@ -274,7 +291,13 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
     ) -> Result<(Timestamp, Arc<Layout>)> {
         let (reader, is_continuous) = (self.reader(), self.is_continuous);
         let holds = indexes.filter(|(group, _)| *group != Topology::CATALOG);
-        let holds = holds.map(|(group, after)| (group, Hold::Log { reader, after, is_continuous }));
+        let takes_parcels =
+            is_continuous && self.may_take_parcels() && !self.needs_checkpoints.get();
+        let hold = |after| match takes_parcels && after > 0 {
+            true => Hold::LogWithParcels { reader, after },
+            false => Hold::Log { reader, after, is_continuous },
+        };
+        let holds = holds.map(|(group, after)| (group, hold(after)));
         let (fresh, layout) = self.follow(holds.collect()).await?;
         Ok((fresh, self.store(layout).await?))
     }

@@ -6,14 +6,13 @@ use anyhow::{Context, Result, ensure};
 use ledgerline_coordinator::history::{self, Fact};
 use ledgerline_model::layout::Layout;
 use ledgerline_model::{ByGroup, GroupId, Timestamp, Topology};
-use ledgerline_protocol::lending::{LogCursor, Stretch};
-use ledgerline_replica::lending::cursor_after;
+use ledgerline_protocol::lending::LogCursor;
 
-use super::IDLE_PERIOD;
+use super::{IDLE_PERIOD, assembly::Assembled};
 use crate::dates;
 use crate::files::{Segment, Summary};
 
-const LATER_BUILD: &str = "the cluster has a later build";
+pub const LATER_BUILD: &str = "the cluster has a later build";
 
 /// What has been read, and is not in the archive yet.
 pub struct Draft {
@@ -67,7 +66,7 @@ impl Draft {
     }
 
     /// Returns the mark of the last entry that decides anything.
-    pub fn add(&mut self, group: GroupId, stretch: Stretch) -> Result<Option<Timestamp>> {
+    pub fn add(&mut self, group: GroupId, (stretch, end): Assembled) -> Result<Option<Timestamp>> {
         let Summary { cursors, resolved, dates, .. } = &mut self.segment.summary;
         let mut decided = None;
         if group == Topology::CATALOG {
@@ -90,7 +89,7 @@ impl Draft {
             }
         }
         let own = cursors.iter_mut().find(|(it, _)| *it == group).expect("it was read from there");
-        own.1 = cursor_after(&stretch, stretch.entries.len());
+        own.1 = end;
         // A group that has just been added has no commit below the others' marks.
         *resolved = lowest_mark(cursors).max(*resolved);
         self.segment.logs.push((group, stretch));

@@ -2,6 +2,7 @@
 //!
 //! Its holds name only what the archive has, so it may be killed at any moment.
 
+mod assembly;
 mod copying;
 mod draft;
 
@@ -63,6 +64,8 @@ pub struct Archiver<'a, S, P> {
     standstill: RefCell<Option<(Duration, Summary)>>,
     /// When it last gave up an unfinished base for its room.
     fresh_start: Cell<Option<Duration>>,
+    /// A base has yet to copy the decision groups'. None is lent while its feeds refer to parcels.
+    needs_checkpoints: Cell<bool>,
 }
 
 fn catalog_index(summary: &Summary) -> u64 {
@@ -114,6 +117,7 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             audited: Cell::new(None),
             standstill,
             fresh_start: Cell::new(None),
+            needs_checkpoints: Cell::new(false),
         })
     }
 
@@ -153,7 +157,9 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
         let (checked, mut pause) = (RefCell::default(), RETRY_AFTER);
         let (mut tries, mut first_failure) = (0, None);
         loop {
-            let error = match self.try_base(&checked).await {
+            let result = self.try_base(&checked).await;
+            self.needs_checkpoints.set(false);
+            let error = match result {
                 Ok(resolved) => return Ok(resolved),
                 Err(error) => error,
             };
@@ -337,8 +343,8 @@ impl<'a, S: Source, P: Place> Archiver<'a, S, P> {
             }
             bail!(GAP)
         };
-        let mut base =
-            select(pin!(taker.take(&start, &losses)), pin!(gap)).await.factor_first().0?;
+        let take = taker.take(&start, &losses, &self.needs_checkpoints);
+        let mut base = select(pin!(take), pin!(gap)).await.factor_first().0?;
         // The log then reaches every checkpoint, and shows that it is of the same history.
         let end = self.caught_up().await;
         ensure!(end.chain == start.chain, GAP);

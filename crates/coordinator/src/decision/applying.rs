@@ -57,6 +57,8 @@ impl DecisionReplica {
         // For archives and the change feed, which read the same entry: the records that had no effect.
         let (mut void, mut is_sorted, mut named) = (Vec::new(), true, BTreeSet::new());
         let previous = self.state.newest;
+        let is_archived =
+            self.state.unread.is_some() && self.state.holds.archived_index().is_some();
         let mut next_claimed = None;
         for (number, record) in (0..).zip(Records::of(entry)) {
             let (record, mark) = (record.expect("checksummed"), self.state.newest);
@@ -92,9 +94,15 @@ impl DecisionReplica {
             self.replica.lender.trail.leave_gap();
         }
         self.keep_for_a_first_reader(previous, &named);
+        if let Some(unread) = &mut self.state.unread {
+            unread.note_named(self.replica.applied_index(), &named);
+            unread.drop_through(self.state.holds.archived_index().unwrap_or(u64::MAX));
+        }
         if !named.is_empty() {
             self.state.named_through = Some(self.state.newest);
-            self.replica.lender.trail.begin_anew();
+            if !is_archived {
+                self.replica.lender.trail.begin_anew();
+            }
         }
     }
 

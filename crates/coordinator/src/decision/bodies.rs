@@ -113,7 +113,16 @@ impl Bodies {
                 };
                 branches.iter().map(locate).collect()
             }
+            Record::Whole { length, .. } => {
+                *taken += length;
+                SmallVec::new()
+            }
             _ => SmallVec::new(),
         }
+    }
+
+    /// The parcel of the [`Record::Whole`] that has just been located.
+    pub fn last_whole(&self, length: u32) -> Option<Bytes> {
+        Some(slice(self.annex.whole()?, &(self.taken - length..self.taken)))
     }
 }

@@ -27,6 +27,9 @@ struct Held {
     is_continuous: bool,
     /// When it last moved.
     moved_ms: u64,
+    /// No checkpoint has it, since it only lets a leader make them.
+    #[serde(skip)]
+    takes_parcels: bool,
 }
 
 impl Holds {
@@ -39,8 +42,9 @@ impl Holds {
     pub fn would_change(&self, hold: Hold) -> bool {
         match hold {
             Hold::Feed => self.feed_ms != Some(self.now_ms),
-            Hold::Log { reader, after, .. } => {
-                self.logs.get(&reader).is_none_or(|it| it.after != after)
+            Hold::Log { reader, after, .. } | Hold::LogWithParcels { reader, after } => {
+                let held = self.logs.get(&reader);
+                held.is_none_or(|it| (it.after, it.takes_parcels) != (after, hold.takes_parcels()))
             }
             Hold::Release { reader } => self.logs.contains_key(&reader),
         }
@@ -49,8 +53,10 @@ impl Holds {
     pub fn apply(&mut self, hold: Hold) {
         match hold {
             Hold::Feed => self.feed_ms = Some(self.now_ms),
-            Hold::Log { reader, after, is_continuous } => {
-                self.logs.insert(reader, Held { after, is_continuous, moved_ms: self.now_ms });
+            Hold::Log { reader, after, .. } | Hold::LogWithParcels { reader, after } => {
+                let is_continuous = !matches!(hold, Hold::Log { is_continuous: false, .. });
+                let (moved_ms, takes_parcels) = (self.now_ms, hold.takes_parcels());
+                self.logs.insert(reader, Held { after, is_continuous, moved_ms, takes_parcels });
             }
             Hold::Release { reader } => drop(self.logs.remove(&reader)),
         }
@@ -63,7 +69,7 @@ impl Holds {
 
     /// The release to log before this hold, if there is no room for it beside one that keeps nothing any longer.
     pub fn making_room_for(&self, hold: Hold) -> Option<Hold> {
-        let is_new = matches!(hold, Hold::Log { .. }) && !self.has_reader_of(hold);
+        let is_new = matches!(hold.plain(), Hold::Log { .. }) && !self.has_reader_of(hold);
         let (&reader, stalest) = self.logs.iter().min_by_key(|(_, it)| it.moved_ms)?;
         (is_new && self.logs.len() >= MOST_READERS && self.now_ms - stalest.moved_ms > DAY_MS)
             .then_some(Hold::Release { reader })
@@ -72,9 +78,17 @@ impl Holds {
     /// A log that `is_young` is kept whole, so that a new cluster's change feed can be read from its beginning.
     pub fn wanted(&self, is_young: bool) -> Wanted {
         let (now_ms, since_ms) = (self.now_ms, self.now_ms.saturating_sub(DAY_MS));
-        let logs = self.logs.values().filter(|it| it.moved_ms >= since_ms).map(|it| it.after);
         let all = (is_young || self.feed_ms >= Some(since_ms)).then_some(0);
-        Wanted { after_index: logs.chain(all).min().unwrap_or(u64::MAX), now_ms, since_ms }
+        Wanted { after_index: all.or(self.archived_index()).unwrap_or(u64::MAX), now_ms, since_ms }
+    }
+
+    /// Every archive and backup has the log up to here. `None` if none has it kept.
+    pub fn archived_index(&self) -> Option<u64> {
+        self.kept_logs().map(|it| it.after).min()
+    }
+
+    fn kept_logs(&self) -> impl Iterator<Item = &Held> {
+        self.logs.values().filter(|it| it.moved_ms >= self.now_ms.saturating_sub(DAY_MS))
     }
 
     /// Those that a group which has just been added must have, so that no reader loses its place.
@@ -91,17 +105,19 @@ impl Holds {
 
     /// The reader's present hold, if this one would take it back to an earlier index.
     pub fn taken_back_by(&self, hold: Hold) -> Option<Hold> {
-        let Hold::Log { reader, after, is_continuous } = hold else { return None };
+        let Hold::Log { reader, after, is_continuous } = hold.plain() else { return None };
         let later = self.logs.get(&reader).filter(|it| it.after > after)?;
         Some(Hold::Log { reader, after: later.after, is_continuous })
     }
 
     pub fn has_reader_of(&self, hold: Hold) -> bool {
-        matches!(hold, Hold::Log { reader, .. } if self.logs.contains_key(&reader))
+        matches!(hold.plain(), Hold::Log { reader, .. } if self.logs.contains_key(&reader))
     }
 
-    pub fn is_any_kept(&self) -> bool {
-        self.wanted(false).after_index < u64::MAX
+    /// Whether some reader needs every entry or checkpoint whole.
+    pub fn forbid_parcels(&self) -> bool {
+        self.feed_ms >= Some(self.now_ms.saturating_sub(DAY_MS))
+            || self.kept_logs().any(|it| !it.takes_parcels)
     }
 
     /// For how long the stalest continuous archive has stood still.

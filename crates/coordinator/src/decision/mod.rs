@@ -19,6 +19,7 @@ pub mod parcels;
 pub mod questions;
 pub mod replicas;
 mod report;
+mod unread;
 
 use std::time::Duration;
 
@@ -142,6 +143,7 @@ impl DecisionReplica {
             decision_leader.note_told(&mut cx);
         }
         self.release_parcels(shared);
+        self.enclose_parcels(shared.tuning.chunk_bytes);
         self.pass_on_holds(&shared.topology);
         self.pass_on_breaks();
         self.complete_checkpoint(shared.tuning.turn_work, shared.topology.layout().versions.active);

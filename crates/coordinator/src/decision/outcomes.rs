@@ -26,6 +26,7 @@ use crate::decision::feeds::{Feeds, Head, References};
 use crate::decision::holds::Holds;
 use crate::decision::horizon::{Horizon, Tick};
 use crate::decision::parcels::Name;
+use crate::decision::unread::Unread;
 use crate::shared::budget::cost;
 
 /// An administrator may have named the wrong application, so its `resolve` also cancels the id under this
@@ -100,6 +101,14 @@ pub enum Record<'a> {
     Ratified(Ratified),
     /// The id's outcome is [`Decided::CANCELLED`]. It needs cluster version 18.
     Cancel(TxnKey),
+    /// All of a parcel that was [unread](super::unread). It lies among the [`bodies`](super::bodies). It needs cluster
+    /// version 19, like the next.
+    Whole {
+        id: ParcelId,
+        length: u32,
+    },
+    /// No parcel is kept for the readers of the entries up to this index.
+    Forgo(u64),
 }
 
 impl Record<'_> {
@@ -202,6 +211,9 @@ pub struct State {
     /// No entry with a higher mark names a parcel. It is the highest timestamp while one that does is being applied.
     #[serde(skip)]
     pub named_through: Option<Timestamp>,
+    /// `None` until some hold has taken parcels.
+    #[serde(skip)]
+    pub unread: Option<Unread>,
     /// The latest proposal of a [growth](ledgerline_protocol::growth), or else the default.
     #[serde(skip)]
     pub ratified: Ratified,
@@ -222,6 +234,7 @@ enum Tail {
     },
     Ratified(Ratified),
     HorizonBehind(u64),
+    Unread(Unread),
 }
 
 impl State {
@@ -245,6 +258,7 @@ impl State {
             tallied,
             first_open: None,
             named_through: None,
+            unread: None,
             ratified: Ratified::default(),
         }
     }
@@ -271,6 +285,9 @@ impl State {
         if let Some(behind_ms) = self.horizon.behind_ms {
             codec::encode_into(&Tail::HorizonBehind(behind_ms), &mut bytes);
         }
+        if let Some(unread) = &self.unread {
+            codec::encode_into(&Tail::Unread(unread.clone()), &mut bytes);
+        }
         bytes
     }
 
@@ -281,6 +298,7 @@ impl State {
                 Tail::Holds(holds) => state.holds = holds,
                 Tail::Ratified(it) => state.ratified = it,
                 Tail::HorizonBehind(it) => state.horizon.behind_ms = Some(it),
+                Tail::Unread(it) => state.unread = Some(it),
                 Tail::Count(count) => state.count = count,
                 Tail::Authors(authors) => state.authors = authors,
                 Tail::Parcels { first_open, references } => {
@@ -304,6 +322,7 @@ impl State {
             holds: self.holds.clone(),
             breaks: self.breaks.clone(),
             authors: self.authors.clone(),
+            unread: self.unread.clone(),
             ..*self
         }
     }
@@ -402,6 +421,9 @@ impl State {
             }
             Record::Hold(hold) => {
                 self.holds.apply(hold);
+                if hold.takes_parcels() {
+                    self.unread.get_or_insert_default();
+                }
                 return Applied::Held(hold);
             }
             Record::Break(it) => {
@@ -427,6 +449,14 @@ impl State {
             }
             Record::Bodies { shard, through, bodies } => {
                 self.feeds.of_mut(shard).make_whole(through, &bodies);
+                return Applied::Followed;
+            }
+            Record::Whole { id, .. } => {
+                self.unread.iter_mut().for_each(|it| it.note_logged_whole(id));
+                return Applied::Followed;
+            }
+            Record::Forgo(index) => {
+                self.unread.iter_mut().for_each(|it| it.drop_through(index));
                 return Applied::Followed;
             }
             Record::Ratified(it) => {

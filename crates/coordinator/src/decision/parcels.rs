@@ -2,11 +2,12 @@
 //!
 //! A head may *name* a parcel of its own term in place of carrying its bodies. The [leader](super::leader::parcelling) does so
 //! once ten members have their pieces. A parcel is *closed* by a [`Record::Close`](super::outcomes::Record::Close) or a later
-//! term, and is then named no more. It is *released* once it and all before it are closed, and no feed refers to any of them.
-//! Until then no member cuts its piece from its log, so feeds and checkpoints can refer to it.
+//! term, and is then named no more. It is *released* once it and all before it are closed, and none of them is
+//! [unread](super::unread) or has a feed that refers to it. Until then no member cuts its piece from its log, so feeds and
+//! checkpoints can refer to it.
 //!
-//! Readers outside the group get no entry and no checkpoint that refers to one. `journal/fewer-bytes-in-the-decision-logs.md`
-//! has the design.
+//! Only an archiver gets entries that name one, and no reader gets a checkpoint whose feeds do.
+//! `journal/fewer-bytes-in-the-decision-logs.md` has the design.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +16,7 @@ use ledgerline_replica::{Gathered, ParcelId};
 
 use super::DecisionReplica;
 use crate::Shared;
-use crate::decision::outcomes::State;
+use crate::decision::{outcomes::State, unread::Unread};
 
 /// Where a commit's bodies begin.
 #[derive(Clone, Copy, Debug)]
@@ -27,8 +28,14 @@ pub struct Name {
 
 impl State {
     /// An entry of that term has been applied.
+    pub fn first_open_in(&self, term: Term) -> ParcelId {
+        self.first_open.unwrap_or_default().max(ParcelId { term, number: 0 })
+    }
+
+    /// Likewise.
     fn first_unreleased(&self, term: Term) -> ParcelId {
-        let open = self.first_open.unwrap_or_default().max(ParcelId { term, number: 0 });
+        let open = self.first_open_in(term);
+        let open = self.unread.as_ref().and_then(Unread::oldest).map_or(open, |it| it.min(open));
         self.feeds.oldest_parcel().map_or(open, |named| named.min(open))
     }
 
@@ -45,7 +52,7 @@ impl DecisionReplica {
         previous: Timestamp,
         named: &BTreeSet<ParcelId>,
     ) {
-        if self.decision_leader.is_none() || named.is_empty() && self.state.holds.is_any_kept() {
+        if self.decision_leader.is_none() || named.is_empty() && self.state.holds.forbid_parcels() {
             return;
         }
         let bodies = named.iter().map(|&id| match self.replica.parcel_bodies(id) {

@@ -4,6 +4,7 @@
 //! - `backfill`: fetching those that it lacks from the other members;
 //! - `custody`: what keeps them on a majority of the disks meanwhile;
 //! - `recent`: what a first reader needs of the entries that no trail has;
+//! - `enclosure`: the parcels that an archiver gets with the entries;
 //! - `loans`: checkpoints, held open while they are copied;
 //! - `image`: a checkpoint apart from any replica, and a directory that begins with one.
 //!
@@ -11,13 +12,15 @@
 
 pub(crate) mod backfill;
 mod custody;
+mod enclosure;
 pub(crate) mod files;
 pub mod image;
 mod loans;
 mod recent;
 pub mod trail;
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::collections::{BTreeMap, VecDeque};
+use std::{ops::Range, sync::Arc};
 
 use ledgerline_model::{GroupId, NodeId, Timestamp};
 use ledgerline_protocol::lending::{AppliedEntry, Borrow, ChangePage, Lent, LogCursor, Stretch};
@@ -25,6 +28,7 @@ use ledgerline_protocol::{Moment, RequestId, Tuning, codec, probe};
 use ledgerline_storage::{Fault, Job, Lane};
 
 use self::custody::Custody;
+pub use self::enclosure::Enclosure;
 use self::image::Image;
 use self::loans::Loans;
 pub use self::recent::Named;
@@ -43,8 +47,8 @@ const MOST_READS: usize = 32;
 pub type Reader = (RequestId, Option<NodeId>);
 
 /// Gives the commits of these entries that are above the range's start and not above its end, or
-/// as many as come to the size given. Only the log's owner knows how.
-pub type Extract = fn(&[AppliedEntry], &Named, Range<Timestamp>, usize) -> ChangePage;
+/// as many as come to the size given. Only the log's owner knows how. `None` if one names some other parcel than these.
+pub type Extract = fn(&[AppliedEntry], &Named, Range<Timestamp>, usize) -> Option<ChangePage>;
 
 pub struct Lender {
     pub trail: Trail,
@@ -63,6 +67,8 @@ pub struct Lender {
     recent_bytes: usize,
     chunk_bytes: usize,
     asked: Vec<(Reader, Moment, Borrow, Extract)>,
+    /// For this turn's [`Borrow::LogWithParcels`], by the index of each one's cursor. Or else the answer.
+    enclosures: BTreeMap<u64, Result<Enclosure, Lent>>,
     /// Who waits for each job in the lane of copies, and until when.
     reads: VecDeque<Option<(Reader, Moment)>>,
     answers: Vec<(Reader, Lent)>,
@@ -102,6 +108,11 @@ pub fn annex_of(entry: &AppliedEntry) -> Option<crate::Annex> {
     content::annex(&entry.data)
 }
 
+/// The same entry with other content. No [cursor](cursor_after) may be taken from it.
+pub fn with_content(entry: &AppliedEntry, owners: &crate::Proposal) -> AppliedEntry {
+    AppliedEntry { data: content::replace(&entry.data, owners).into(), ..entry.clone() }
+}
+
 /// The place after so many of its entries.
 pub fn cursor_after(stretch: &Stretch, count: usize) -> LogCursor {
     stretch.entries[..count].last().map_or(stretch.after, |entry| LogCursor {
@@ -128,6 +139,7 @@ impl Lender {
             recent_bytes: tuning.catch_up_bytes / 2,
             chunk_bytes: tuning.chunk_bytes,
             asked,
+            enclosures: BTreeMap::new(),
             reads,
             answers,
         }
@@ -152,7 +164,22 @@ impl Lender {
     }
 
     pub(crate) fn is_asked_for_log(&self) -> bool {
-        self.asked.iter().any(|it| matches!(it.2, Borrow::Log { .. }))
+        self.asked
+            .iter()
+            .any(|it| matches!(it.2, Borrow::Log { .. } | Borrow::LogWithParcels { .. }))
+    }
+
+    /// The indexes for which the owner is to call [`Self::enclose`], once it has applied this turn's entries.
+    pub fn asked_for_parcels(&self) -> Vec<u64> {
+        let index = |borrow| match borrow {
+            Borrow::LogWithParcels { after } => Some(after.index),
+            _ => None,
+        };
+        self.asked.iter().filter_map(|it| index(it.2)).collect()
+    }
+
+    pub fn enclose(&mut self, after_index: u64, enclosure: Result<Enclosure, Lent>) {
+        self.enclosures.insert(after_index, enclosure);
     }
 
     pub fn answers(&mut self) -> impl Iterator<Item = (Reader, Lent)> {
@@ -196,6 +223,7 @@ impl Lender {
                 Err(lent) => self.answers.push((reader, lent)),
             }
         }
+        self.enclosures.clear();
         jobs.extend(self.loans.recall(cx.now, cx.room));
         jobs
     }
@@ -231,6 +259,12 @@ impl Lender {
                         .unwrap_or(Lent::NotKept))
                 }))
             }
+            Borrow::LogWithParcels { after } => {
+                let read = self.lend(Borrow::Log { after }, extract, losses, cx)?;
+                let enclosure =
+                    self.enclosures.get(&after.index).cloned().ok_or(Lent::NotYet)??;
+                Ok(read.map(move |lent| lent.map(|it| enclosure.add_to(it))))
+            }
             Borrow::Changes { .. } if self.whole_after.is_none() => Err(Lent::NotYet),
             Borrow::Changes { after, .. } if Some(after) < self.whole_after => Err(Lent::NotKept),
             Borrow::Changes { until, .. } if end.mark < until => Err(Lent::NotYet),
@@ -239,18 +273,19 @@ impl Lender {
                 let page = move |entries: &[_], named: &_| {
                     extract(entries, named, after..until, 2 * chunk_bytes)
                 };
-                if read.is_none()
-                    && let Some((entries, named)) = self.recent.beyond(after, 4 * chunk_bytes)
-                {
-                    probe!("a first reader is given commits that named parcels");
-                    return Ok(Job::new(Lane::Copy, move || {
-                        Ok(Lent::Changes(page(&entries, &named)))
-                    }));
-                }
-                let page = move |it: Arc<Stretch>| page(&it.entries, &Named::new());
+                // A trail that is kept for an archiver may have entries that name parcels.
+                let recent = self.recent.beyond(after, 4 * chunk_bytes);
+                let read = read.or_else(|| recent.as_ref().map(|_| Job::new(Lane::Copy, || None)));
+                let page = move |stretch: Option<Arc<Stretch>>| {
+                    stretch.and_then(|it| page(&it.entries, &Named::new())).or_else(|| {
+                        let (entries, named) = recent?;
+                        probe!("a first reader is given commits that named parcels");
+                        page(&entries, &named)
+                    })
+                };
                 Ok(read
                     .ok_or(Lent::NotKept)?
-                    .map(move |stretch| Ok(stretch.map(page).map_or(Lent::NotKept, Lent::Changes))))
+                    .map(move |stretch| Ok(page(stretch).map_or(Lent::NotKept, Lent::Changes))))
             }
             Borrow::Checkpoint { reader, index } => {
                 let (latest, wanted_index) = (cx.latest, &mut *cx.wanted_index);

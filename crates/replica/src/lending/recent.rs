@@ -1,7 +1,7 @@
 //! The latest entries that name [parcels](crate::parcels), with those parcels, as their leader had them.
 //!
-//! No trail has such entries, and the owner logs none once it has a reader's hold. But the change feed's first reader comes
-//! with a timestamp from a moment before. This gets it to where the trails begin. It is only in one member's memory.
+//! No trail has those parcels, and the owner names none once it has the change feed's hold. But the feed's first reader comes
+//! with a timestamp from a moment before. This gets it to where the trails are whole. It is only in one member's memory.
 
 use std::collections::{BTreeMap, VecDeque};
 

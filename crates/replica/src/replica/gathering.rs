@@ -35,6 +35,11 @@ impl Replica {
         if may_go_bare && gather.has_lasted_long(tick) { Gathered::Gone } else { Gathered::NotYet }
     }
 
+    /// The same, if that needs no gathering.
+    pub fn parcel_at_hand(&self, id: ParcelId) -> Option<Annex> {
+        self.parcels.get(id)?.bodies.clone()
+    }
+
     /// The follower lacks the later ones too.
     pub(super) fn gather_for_a_follower(&mut self, first: ParcelId) {
         let later = self.parcels.live().skip_while(|it| it.id < first);

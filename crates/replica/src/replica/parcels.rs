@@ -65,6 +65,11 @@ impl Replica {
         self.parcels.live().next().map(|it| it.id)
     }
 
+    /// How much of its bound the log would take if the parcels that are at hand were logged whole.
+    pub fn log_share_with_parcels(&self) -> f64 {
+        (self.raft.store().bytes() + self.parcels.bytes()) as f64 / self.tuning.log_bytes as f64
+    }
+
     /// Only further entries can then let the log be cut, so its bound must not hold those back. They are few, since
     /// the owner has refused new work for a while.
     pub(super) fn is_log_pinned_by_a_parcel(&self) -> bool {

@@ -223,7 +223,7 @@ impl Replica {
     /// `None` if it has nothing for the owner.
     fn take_entry(&mut self, position: Position, data: Bytes) -> Option<Event> {
         self.note_applied(position, &data);
-        self.lender.trail.push(position, &data);
+        self.lender.trail.push(position, &label::bare(&data));
         let own = self.proposals.take(position.index);
         let (main, annex) = match own {
             Some(own) => (Some(own.main), Some(Bytes::from(own.annex).into())),

@@ -120,6 +120,13 @@ impl Draft {
     }
 }
 
+/// An entry with the same header.
+pub fn replace(data: &[u8], owners: &Proposal) -> Vec<u8> {
+    let Draft(mut entry) = Draft::new(owners, Packing::Tight, label::PIECES);
+    entry[..Author::HEADER_BYTES].copy_from_slice(&data[..Author::HEADER_BYTES]);
+    entry
+}
+
 /// The checksum of its leader's previous entry, unless that is the empty one that began the term.
 pub fn previous(data: &[u8]) -> Option<u32> {
     Some(u32::from_le_bytes(*data.get(Tag::BYTES..)?.first_chunk()?)).filter(|&it| it != 0)

@@ -1,5 +1,7 @@
 //! Commits that name a parcel have their bodies whole on no disk. Whoever needs one must still get it, and the parcel must go.
 
+mod archived;
+
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};

@@ -50,9 +50,9 @@ impl Following {
         Self { released: mark, ..Self::default() }
     }
 
-    /// Whether a hold has been asked for that has not come back from the log.
-    pub fn has_callers(&self) -> bool {
-        !self.callers.is_empty()
+    /// Whether a hold that takes none has been asked for, and has not come back from the log.
+    pub fn forbids_parcels(&self) -> bool {
+        self.callers.iter().any(|it| !it.1.hold.takes_parcels())
     }
 }
 
@@ -63,15 +63,16 @@ impl DecisionLeader {
         *through = follow.through.max(*through);
         // An earlier hold of the same reader may be on its way to the log.
         let latest = callers.iter().map(|it| it.1.hold).rfind(|it| it.reader() == hold.reader());
-        if let Hold::Log { reader, .. } = hold
+        if let Hold::Log { reader, .. } = hold.plain()
             && follow.through < *released
             && latest.map_or(!cx.state.holds.would_change(Hold::Release { reader }), is_release)
         {
             return cx.shared.respond(caller, Response::Unavailable(Unavailable::TimedOut));
         }
         let later = cx.state.holds.taken_back_by(hold);
-        let is_a_return =
-            later.is_none() && cx.state.holds.has_reader_of(hold) && taken_back.contains(&hold);
+        let is_a_return = later.is_none()
+            && cx.state.holds.has_reader_of(hold)
+            && taken_back.contains(&hold.plain());
         if is_release(hold) {
             *released = follow.through.max(*released);
         } else if latest.is_none() && (!cx.state.holds.would_change(hold) || is_a_return) {

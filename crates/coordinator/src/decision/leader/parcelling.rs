@@ -232,7 +232,10 @@ impl DecisionLeader {
         }
     }
 
+    /// By a reader that takes no parcels, or is behind.
     fn is_followed(&self, cx: &Context) -> bool {
-        self.following.has_callers() || cx.state.holds.is_any_kept()
+        self.following.forbids_parcels()
+            || cx.state.holds.forbid_parcels()
+            || self.relogging.for_archivers.lag
     }
 }

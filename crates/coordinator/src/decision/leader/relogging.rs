@@ -6,6 +6,8 @@
 //! Only an operator can give it up. Its bodies are then logged as bytes that no shard can decode, so that one which needs
 //! them halts at that very transaction, and has all the others.
 
+mod for_archivers;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use ledgerline_model::{ByGroup, GroupId, Term, loss::Cause, status::Halt};
 use ledgerline_protocol::{FeedOffset, Moment, probe};
 use ledgerline_replica::{Gathered, ParcelId};
 
+use self::for_archivers::ForArchivers;
 use super::{Context, DecisionLeader};
 use crate::decision::bodies;
 use crate::decision::outcomes::Record;
@@ -36,6 +39,7 @@ pub struct Relogging {
     vouched_before: ParcelId,
     /// It has more to do than its last turn had time for.
     pub is_behind: bool,
+    pub for_archivers: ForArchivers,
 }
 
 struct Missing {
@@ -49,7 +53,8 @@ impl Relogging {
     pub fn new(term: Term, now: Moment) -> Self {
         let (overdue_before, proposed, missing, vouched_before, is_behind) = Default::default();
         let closed = [(now, ParcelId { term, number: 0 })].into();
-        Self { closed, overdue_before, proposed, missing, vouched_before, is_behind }
+        let for_archivers = ForArchivers::default();
+        Self { closed, overdue_before, proposed, missing, vouched_before, is_behind, for_archivers }
     }
 
     pub fn note_closed(&mut self, parcel: ParcelId, now: Moment) {
@@ -86,14 +91,16 @@ impl DecisionLeader {
     }
 
     pub(super) fn relog_overdue_bodies(&mut self, cx: &mut Context) {
+        self.relog_for_archivers(cx);
+        let is_followed = cx.state.holds.forbid_parcels() || self.relogging.for_archivers.lag;
         let Relogging { closed, overdue_before, is_behind, proposed, missing, .. } =
             &mut self.relogging;
         missing.retain(|&shard, it| {
             let is_kept = cx.state.feeds.of(shard).start().is_some_and(|start| start <= it.place);
             is_kept && proposed[shard] < it.place
         });
-        // An archiver may be waiting for a checkpoint.
-        let patience = if cx.state.holds.is_any_kept() { Duration::ZERO } else { PATIENCE };
+        // An archiver may be waiting for a checkpoint, or have let the log fill.
+        let patience = if is_followed { Duration::ZERO } else { PATIENCE };
         while let Some((_, parcel)) = closed.pop_front_if(|it| cx.now - it.0 >= patience) {
             *overdue_before = parcel;
         }
