@@ -46,7 +46,7 @@ A store that has been taken over can thus abort an unsent id from before an elec
 ## Still open
 
 Only `resolve`, which cancels, is sure to give an outcome. A lookup says "unknown" for ever if no shard holds a vote for the commit when a new leader comes: after a power cut, or if it was turned away, or had reached no shard.
-So it does if the shard's leader changes within those seconds, or the leader would have to read the disk to look the id up. That an overloaded leader turns away every resend has no test here.
+So it does if the shard's leader changes within those seconds, or the leader would have to read the disk to look the id up. An overloaded leader can also turn away every resend of an id that it has not begun.
 
 **Why it stays.** A new leader cannot tell an id that nobody remembers from one whose request is still on its way. The only true final answer is then a logged cancellation, which is what `resolve` is.
 
@@ -56,6 +56,8 @@ So it does if the shard's leader changes within those seconds, or the leader wou
 | A lookup answers "aborted" for any id that is dated before a power cut, and one record bars them all | It would abort every basket that was open then, though nobody is in doubt about those. An id's date says nothing of when it was sent. |
 | Each id is logged before its branches are sent | A second round of syncs for every commit, and it still misses a request that was lost before that. |
 
-A resend without an outcome is new work for the same reason, so a leader that sheds load cannot favour it.
+A resend without an outcome is new work for the same reason, so a leader that sheds load cannot favour it. It could log an abort for a resend that it sheds, if it remembered the ids or went by their dates.
+That was argued, and not built. Each refusal would then cost a record in the log, just when there is no room for one, and its buyer would be back under a new id, which [goes before resends](../first-tries-first.md).
+A resend whose id is under way, or has an outcome, never meets the leader's admission.
 
-**Expected to fail:** `open::waits::a_lookup_finds_the_outcome_of_a_commit_that_a_power_cut_interrupted`.
+**Expected to fail:** `open::waits::a_lookup_finds_the_outcome_of_a_commit_that_a_power_cut_interrupted` and `open::waits::a_commit_that_is_only_resent_to_an_overloaded_leader_gets_an_outcome`.

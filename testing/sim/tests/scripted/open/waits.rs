@@ -4,7 +4,7 @@ use ledgerline_history::Ask;
 use ledgerline_model::{GroupId, Topology};
 use ledgerline_protocol::Response;
 use ledgerline_sim::cluster::platter::Directory;
-use ledgerline_sim::{clients::ops, ms};
+use ledgerline_sim::{Setup, Shape, clients::ops, ms};
 
 use super::{COORDINATORS, DECISION, PROMISE};
 use crate::{C0, C1, C2, LOST_TRACK, ORDERS, SEATS, Script, forgetful};
@@ -116,6 +116,36 @@ fn a_lookup_finds_the_outcome_of_a_commit_that_a_power_cut_interrupted() {
     let answer = script.call(C0, Ask::Lookup(id), ms(1_000));
     let is_final = matches!(answer, Some(Response::Decided(_)));
     assert!(is_final, "its key is free, and a lookup says {answer:?}");
+}
+
+/// The shard answers a few commits a second, and others fill its lane just before each copy comes.
+// Known issue: resend-waits-out-a-flood
+#[test]
+#[should_panic(expected = "every copy was turned away")]
+fn a_commit_that_is_only_resent_to_an_overloaded_leader_gets_an_outcome() {
+    let mut setup = Setup::steady(Shape::default());
+    setup.tuning.attempts = 4;
+    let mut script = Script::with(setup);
+    script.hold(|(from, _), message| from == SEATS[0] && message.is_reply());
+    let ask = script.transaction(vec![ops::take("block", "1", "ann")]);
+    let (began, mut others) = (script.now(), Vec::new());
+    while script.now() < began + PROMISE {
+        for _ in 0..25 {
+            let other = script.transaction(vec![ops::put("block", &others.len().to_string(), "")]);
+            others.push(script.send(C2, other, ms(5_000)));
+            script.run_for(ms(1));
+        }
+        if let Some(Response::Decided(_)) = script.call(C2, ask.clone(), ms(2_000)) {
+            return;
+        }
+        script.run_for(ms(200));
+        for (link, answer) in std::mem::take(&mut script.cluster.held) {
+            script.cluster.release(link, answer);
+        }
+    }
+    let is_decided = |&call: &_| matches!(script.response(call), Some(Response::Decided(_)));
+    assert!(others.iter().any(is_decided), "{LOST_TRACK}");
+    panic!("every copy was turned away");
 }
 
 /// Only the shard of orders has counted the sale, which did not touch it.
