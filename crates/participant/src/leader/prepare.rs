@@ -31,7 +31,7 @@ impl Leader {
         let flow = Flow::of_branches(partition);
         let branch = Branch::new(self.take_ticket(), from, &prepare, body, flow, cx.now);
         if self.can_run_at_once(flow, cx) {
-            return self.run_at_once(|it| it.run_branch(branch, cx));
+            return self.run_branch(branch, cx);
         }
         // The thread is busy, so partitions take turns at `run_branch`.
         self.wait_for_thread(branch, cx);

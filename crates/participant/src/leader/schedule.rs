@@ -34,9 +34,15 @@ pub struct Turn {
 }
 
 impl Schedule {
-    /// Whether a request may run without queueing, if such requests may get so far ahead of the line.
+    /// Whether a request may run without queueing, if reads may get so far ahead of the line.
+    ///
+    /// A branch that passed a backlog of other partitions would tell its coordinator that there is none, and
+    /// more would be sent. In its turn, it still passes one overloaded partition.
     pub fn may_overtake(&self, flow: Flow, most: Work) -> bool {
-        self.overtaken <= most.into() && !self.flows.has(flow)
+        match flow {
+            Flow::Branches(_) => self.line.is_empty(),
+            _ => self.overtaken <= most.into() && !self.flows.has(flow),
+        }
     }
 
     /// A request that was not the oldest branch has done this much work.
@@ -126,11 +132,13 @@ mod tests {
     }
 
     #[test]
-    fn newcomers_stop_passing_the_line_until_it_has_had_as_much() {
+    fn no_new_branch_passes_the_line_and_reads_only_while_it_has_had_as_much() {
         let mut schedule = Schedule::default();
         schedule.note_overtaking(9 * BRANCH);
+        assert!(schedule.may_overtake(Flow::Branches(0), BRANCH));
         (0..9).for_each(|ticket| schedule.push(PAYEE, ticket));
-        let may_pass = |it: &Schedule| it.may_overtake(Flow::Branches(0), BRANCH);
+        assert!(!schedule.may_overtake(Flow::Branches(0), BRANCH));
+        let may_pass = |it: &Schedule| it.may_overtake(Flow::Reads(0), BRANCH);
         assert!(may_pass(&schedule));
         schedule.note_overtaking(2 * BRANCH);
         assert!(!may_pass(&schedule));

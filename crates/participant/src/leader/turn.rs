@@ -117,7 +117,7 @@ impl Leader {
         self.is_serving() && !cx.arrivals.is_spent() && may_overtake()
     }
 
-    /// Runs such a request, and notes what it has taken from those that wait.
+    /// Runs such a read, and notes what it has taken from those that wait.
     pub(super) fn run_at_once<T>(&mut self, run: impl FnOnce(&mut Self) -> T) -> T {
         let (before, result) = (work::spent(), run(self));
         self.run_queue.note_overtaking(work::spent() - before);

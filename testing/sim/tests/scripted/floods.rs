@@ -9,7 +9,7 @@ use ledgerline_protocol::{RequestId, Response};
 use ledgerline_sim::clients::ops;
 use ledgerline_sim::{Setup, Shape, ms};
 
-use crate::{C0, LOST_TRACK, Script};
+use crate::{C0, C2, LOST_TRACK, SEATS, Script};
 
 const COORDINATORS: usize = 12;
 const TICK: Duration = ms(10);
@@ -173,6 +173,37 @@ fn a_backlog_of_debits_does_not_starve_their_credits() -> Result<()> {
     setup.tuning.slice_work /= 2;
     // The limits are not in proportion. Starved attempts would fill a smaller leader, and so stop the debits.
     sells_from_a_backlog(Script::with(setup), 2_000)
+}
+
+/// For four seconds, more buyers come than `payments` can debit. Each has partitions to itself, and waits for a second.
+#[test]
+fn a_shard_that_many_partitions_overload_is_sent_only_what_it_can_answer_in_time() -> Result<()> {
+    let mut setup = Setup::steady(Shape::default());
+    setup.pace.slowdown = 32;
+    setup.tuning.turn_work /= 32;
+    let mut script = Script::with(setup);
+    let mut most_holders = 0;
+    for buyer in 0..4_000 {
+        let own = Vec::from_iter((0..24).map(|it| format!("{buyer}-{it}")));
+        let sale = [ops::transfer(&own[0], &own[1], 1, None), ops::put(&own[0], "1", "")];
+        let ask =
+            script.transaction(own.iter().map(|it| ops::open(it, true)).chain(sale).collect());
+        script.send(C2, ask, ms(1_000));
+        script.run_for(ms(1));
+        if buyer % 100 == 0 {
+            most_holders =
+                script.shard_stats(SEATS[0]).map_or(0, |it| it.holders).max(most_holders);
+        }
+    }
+    script.run_for(ms(2_000));
+    let seats = script.shard_stats(SEATS[0]).expect("it leads");
+    let (sold, undone) = (seats.staged - seats.undone, seats.undone);
+    ensure!(
+        sold > 2_700 && undone < 100 && most_holders < 700,
+        "{sold} were sold and {undone} begun in vain, and {most_holders} held seats at once"
+    );
+    ensure!(sold < 4_000, "{LOST_TRACK}: the shard kept up");
+    script.finish()
 }
 
 /// This sets no jam, but has so little to spare that it notices a shard that has become costlier.
