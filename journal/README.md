@@ -134,6 +134,7 @@ The code of a design that lost is often a patch beside its page.
 - [Admission: a window for each group, and the crowd in the clients](admission.md)
 - [A shut window probes its group](probing-a-shut-window.md)
 - [The coordinator names each client's window](a-window-for-each-client.md)
+- [Credit for what is really outstanding](credit-for-what-is-outstanding.md)
 - [Clients that keep asking](forwarding.md)
 - [Clearing a crowd](clearing-a-crowd.md)
 - [The real client against simulated nodes](the-client-in-the-simulator.md)

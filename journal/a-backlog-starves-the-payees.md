@@ -56,7 +56,7 @@ That a refund or a read of the payee began a convoy: almost nobody waited for a 
 
 A branch that runs as it arrives still passes the backlog, and its answer clears the window. So admission can stay blind to an overloaded shard, though nobody starves there any more.
 With clients that retry over HTTP at twice the capacity, one run had 9,000 transactions waiting for `payments`, and half of all attempts ran out of time.
-[This patch](a-backlog-starves-the-payees-no-passing.patch) has every branch queue while any does. `small` on two cores, in turns, without audits:
+A patch, which [has since been taken](credit-for-what-is-outstanding.md#a-shards-window-was-blind), has every branch queue while any does. `small` on two cores, in turns, without audits:
 
 | at about twice the capacity | `30009800` | with the patch |
 |---|--:|--:|

@@ -534,3 +534,6 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [two-copies-share-one-hold](two-copies-share-one-hold.md): Two copies of an archive shared one hold
 - [full-place-keeps-its-archiver-out](full-place-keeps-its-archiver-out.md): A full place kept out the archiver that would have pruned it
 - [slow-commits-keep-all-groups-open](slow-commits-keep-all-groups-open.md): Slow commits kept all eleven decision groups open
+- [full-feeds-abort-whole-checkouts](full-feeds-abort-whole-checkouts.md): Slow shards had checkouts aborted after all their work
+- [slow-disks-shrink-the-windows](slow-disks-shrink-the-windows.md): Slow disks shrank the clients' windows, and left the cores idle
+- [overloaded-shard-looks-prompt](overloaded-shard-looks-prompt.md): An overloaded shard looked prompt, and was sent everything
