@@ -10,12 +10,13 @@
 use std::task::{Context, Poll};
 use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
 
-use ledgerline_model::{ByGroup, GroupId, Topology};
+use ledgerline_model::Topology;
 use ledgerline_proto::pb::{self, reply::Response};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::backlog::{Age, Backlog, Company, Kind, Window};
+use crate::backlog::{Age, Backlog, Company, Window};
+use crate::by_route::ByRoute;
 use crate::call::{Call, OVERLOADED};
 use crate::clock::{Clock, Now};
 use crate::dial::{Credentials, Dialler};
@@ -23,7 +24,6 @@ use crate::flights::{Flights, MOST_BYTES, bytes_of};
 use crate::gathering::Gathering;
 use crate::layout::LayoutWatch;
 use crate::link::{Link, PROBE_TAG, SWEEP};
-use crate::readers::Outstanding;
 use crate::repeats::Repeats;
 use crate::routes::{Guide, Route, Routes};
 
@@ -44,12 +44,13 @@ struct Driver {
     /// See [`Client::connection_error`](crate::Client::connection_error).
     connection_error: watch::Sender<Option<String>>,
     flights: Flights,
-    /// Indexed by the group whose leader they are for.
-    backlogs: ByGroup<Backlog<Call>>,
+    backlogs: ByRoute<Backlog<Call>>,
     /// Indexed by link. Questions about ids have their own, so that no crowd of commits delays them.
     repeats: Vec<[Repeats<Call>; 2]>,
-    outstanding: Outstanding,
-    decision_groups: Vec<GroupId>,
+    /// The calls that have yet to end.
+    outstanding: ByRoute<usize>,
+    /// Those that have backlogs, the leaders first.
+    paced: Vec<Route>,
     /// The size of all the calls.
     bytes: usize,
     /// When the newest call was made.
@@ -82,9 +83,9 @@ impl Driver {
         Self {
             links: topology.coordinators().iter().map(link).collect(),
             flights: Flights::default(),
-            backlogs: ByGroup::default(),
-            outstanding: Outstanding::default(),
-            decision_groups: topology.decision_groups().iter().map(|group| group.id).collect(),
+            backlogs: ByRoute::default(),
+            outstanding: ByRoute::default(),
+            paced: Route::paced_in(&topology).collect(),
             repeats: topology
                 .coordinators()
                 .iter()
@@ -121,7 +122,7 @@ impl Driver {
                     has_been_used = true;
                 }
             }
-            gathering.end_round(self.outstanding.all.values().sum(), self.now, context);
+            gathering.end_round(self.outstanding.leaders.values().sum(), self.now, context);
             if self.now >= self.next_steering {
                 self.steer();
             }
@@ -151,14 +152,17 @@ impl Driver {
     }
 
     fn steer(&mut self) {
-        let ahead = |group| self.backlogs[group].ahead_of_a_new_commit(self.window_of(group).size);
+        let ahead = |route| self.backlogs[route].ahead_of_a_new_commit(self.window_of(route).size);
         self.routes.steer(&self.outstanding, ahead);
         self.next_steering = self.now + STEERING;
     }
 
     fn follow_layout(&mut self, context: &mut Context) {
         let Some(later) = self.layouts.poll(&self.routes, context) else { return };
-        self.decision_groups = later.decision_groups().iter().map(|group| group.id).collect();
+        // A coordinator that has been removed may still have reads waiting for it.
+        let added = Route::paced_in(&later).filter(|it| !self.paced.contains(it));
+        self.paced.extend(Vec::from_iter(added));
+        self.paced.sort_by_key(|it| matches!(it, Route::Spare(_)));
         for &node in self.routes.set_topology(later.clone()) {
             self.links.push(Link::new(Dialler::node(&later, node, &self.layouts.credentials)));
             self.repeats.push([Repeats::new(), Repeats::new()]);
@@ -168,10 +172,7 @@ impl Driver {
     fn start(&mut self, mut call: Call) {
         self.bytes += bytes_of(&call);
         self.latest_call = self.latest_call.max(call.made);
-        if let Route::Leader(group) = call.route {
-            self.outstanding.all[group] += 1;
-            self.outstanding.reads[group] += usize::from(matches!(call.kind(), Kind::Read));
-        }
+        self.outstanding[call.route] += 1;
         if self.bytes > MOST_BYTES {
             call.ending.response = Some(OVERLOADED);
             return self.end(call);
@@ -183,23 +184,23 @@ impl Driver {
     /// tied to one coordinator is left to pace itself. The backlog says when a repeat may go.
     fn send_or_queue(&mut self, mut call: Call) {
         match call.route {
-            Route::Leader(group)
+            route @ (Route::Leader(_) | Route::Spare(_))
                 if !call.is_question()
-                    && let Window { size, out } = self.window_of(group)
+                    && let Window { size, out } = self.window_of(route)
                     && (out.all >= size
                         || call.ending.sends > 0
-                        || !self.backlogs[group].is_empty()) =>
+                        || !self.backlogs[route].is_empty()) =>
             {
                 call.ending.response.get_or_insert(OVERLOADED);
                 let (kind, times) = (call.kind(), call.times());
-                self.backlogs[group].push(call, kind, times, self.now);
+                self.backlogs[route].push(call, kind, times, self.now);
             }
             _ => self.send(call, Age::New),
         }
     }
 
-    fn window_of(&self, group: GroupId) -> Window {
-        let link = self.routes.target(Route::Leader(group));
+    fn window_of(&self, route: Route) -> Window {
+        let link = self.routes.target(route);
         Window { size: self.links[link].window_from_here(), out: self.flights.in_window(link) }
     }
 
@@ -207,14 +208,17 @@ impl Driver {
     fn send_backlogs(&mut self) {
         let mut has_sent = true;
         while std::mem::take(&mut has_sent) {
-            for at in 0..self.decision_groups.len() {
-                let group = self.decision_groups[at];
-                let window = self.window_of(group);
+            for at in 0..self.paced.len() {
+                let route = self.paced[at];
+                if self.backlogs[route].is_empty() {
+                    continue;
+                }
+                let window = self.window_of(route);
                 let company =
                     Company { out: self.flights.in_all_windows(), latest_call: self.latest_call };
-                if let Some((call, age)) = self.backlogs[group].pop(window, company, self.now) {
+                if let Some((call, age)) = self.backlogs[route].pop(window, company, self.now) {
                     if call.caller.is_closed() {
-                        self.backlogs[group].note_caller_left(call.kind());
+                        self.backlogs[route].note_caller_left(call.kind());
                     }
                     self.send(call, age);
                     has_sent = true;
@@ -234,7 +238,6 @@ impl Driver {
         for link in 0..self.links.len() {
             while let Poll::Ready(replies) = self.links[link].poll_replies(context, self.now) {
                 self.routes.set_trusted(link, self.links[link].is_trusted());
-                self.routes.set_window(link, self.links[link].window());
                 if let Some(why) = self.links[link].take_failure() {
                     self.connection_error.send_replace(Some(why));
                 }
@@ -265,9 +268,7 @@ impl Driver {
                 }
                 if call.was_served() {
                     self.flights.note_served(from, sent_at);
-                    if let Route::Leader(group) = call.route {
-                        self.backlogs[group].note_served(self.now);
-                    }
+                    self.backlogs[call.route].note_served(self.now);
                 }
                 self.end(call);
             }
@@ -297,7 +298,8 @@ impl Driver {
         self.sweep_links();
         self.routes.sweep();
         // Each in turn has the first of the room that a sweep makes.
-        self.decision_groups.rotate_left(1);
+        let leaders = self.paced.partition_point(|it| matches!(it, Route::Leader(_)));
+        self.paced[..leaders].rotate_left(1);
 
         for call in self.flights.sweep(&self.links, &self.routes, self.now) {
             self.end(call);
@@ -312,9 +314,9 @@ impl Driver {
             due.into_iter().for_each(|call| self.send_or_queue(call));
             expired.into_iter().for_each(|call| self.end(call));
         }
-        for at in 0..self.decision_groups.len() {
-            let group = self.decision_groups[at];
-            while let Some(call) = self.backlogs[group].pop_expired(self.now) {
+        for at in 0..self.paced.len() {
+            let route = self.paced[at];
+            while let Some(call) = self.backlogs[route].pop_expired(self.now) {
                 self.end(call);
             }
         }
@@ -322,10 +324,7 @@ impl Driver {
 
     fn end(&mut self, call: Call) {
         self.bytes -= bytes_of(&call);
-        if let Route::Leader(group) = call.route {
-            self.outstanding.all[group] -= 1;
-            self.outstanding.reads[group] -= usize::from(matches!(call.kind(), Kind::Read));
-        }
+        self.outstanding[call.route] -= 1;
         let _ = call.caller.send(call.ending);
     }
 }

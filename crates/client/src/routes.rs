@@ -8,7 +8,10 @@
 //! Of the other groups, only the first few are *open*: as many as the coordinators
 //! name. New work goes to the open group where it would wait least in the client, and of those to the one with the fewest
 //! calls outstanding. So a leader on a slower machine gets less, and one that stops answering gets nothing more long before anyone suspects it.
-//! The [`Readers`] are chosen among the same groups.
+//!
+//! Any coordinator would give a read the same answer. A busy leader would make it wait for a wave, in the commits' window.
+//! So reads go to a *spare*, which leads neither an open group nor the catalog, if there is one. All clients choose the
+//! same, so that reads still go to the shards together. `journal/a-flood-of-reads.md` has the measurements.
 
 use std::sync::Arc;
 
@@ -17,12 +20,13 @@ use ledgerline_proto::pb;
 use tokio::sync::watch;
 
 use crate::reach::Reach;
-use crate::readers::{Outstanding, Readers};
-use crate::{backlog::Kind, call::Call};
+use crate::{backlog::Kind, by_route::ByRoute, call::Call};
 
 /// A leader is slow if it lags twice as much as most leaders, and this many sweeps more. That is
 /// 40 to 60 ms, about what makes the cluster itself move a leader.
 const LAG_MARGIN: u32 = 3;
+/// A further spare is woken only when those before it have so many calls out. Guessed.
+const CALLS_PER_SPARE: usize = 64;
 
 /// What the driver tells the callers.
 pub struct Guide {
@@ -31,7 +35,7 @@ pub struct Guide {
     pub leaders: ByGroup<Option<NodeId>>,
     /// The decision group for new ids.
     pub next: GroupId,
-    pub readers: Readers,
+    pub reader: Route,
 }
 
 impl Guide {
@@ -42,16 +46,26 @@ impl Guide {
             topology: topology.clone(),
             leaders: ByGroup::default(),
             next,
-            readers: Readers::only(next),
+            reader: Route::Leader(next),
         }
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     /// Of a decision group.
     Leader(GroupId),
+    /// For a read, which goes to a leader instead if that coordinator fails.
+    Spare(NodeId),
     Via(NodeId),
+}
+
+impl Route {
+    /// Those whose calls keep to a window.
+    pub fn paced_in(topology: &Topology) -> impl Iterator<Item = Self> {
+        let leaders = topology.decision_groups().iter().map(|it| Self::Leader(it.id));
+        leaders.chain(topology.coordinators().iter().copied().map(Self::Spare))
+    }
 }
 
 pub struct Routes {
@@ -67,19 +81,20 @@ pub struct Routes {
     lags: Vec<u32>,
     /// How many groups are open, by each coordinator's word. Zero if it has not said.
     needed: Vec<usize>,
-    windows: Vec<usize>,
     /// How many decision groups take new ids, by the word of the coordinator that named the most, and which that was.
     in_use: (usize, usize),
     /// For the catalog and each decision group.
     targets: ByGroup<usize>,
     /// The decision groups that are fit for new work. There is at least one.
     fit: Vec<GroupId>,
+    /// The coordinators that are fit for reads, and do not lead the catalog. The last are the least likely to lead.
+    fit_readers: Vec<NodeId>,
     guide: watch::Sender<Guide>,
 }
 
 impl Routes {
     pub fn new(topology: Arc<Topology>, guide: watch::Sender<Guide>) -> Self {
-        let (nodes, views, trusted, lags, needed, windows, targets, fit) = Default::default();
+        let (nodes, views, trusted, lags, needed, targets, fit) = Default::default();
         let (first, in_use) = (topology.clone(), (topology.decision_groups_at(0).len(), 0));
         let mut routes = Self {
             topology,
@@ -90,10 +105,10 @@ impl Routes {
             losses: 0,
             lags,
             needed,
-            windows,
             in_use,
             targets,
             fit,
+            fit_readers: Vec::new(),
             guide,
         };
         routes.set_topology(first);
@@ -113,7 +128,6 @@ impl Routes {
         self.trusted.resize(count, true);
         self.lags.resize(count, 0);
         self.needed.resize(count, 0);
-        self.windows.resize(count, usize::MAX);
         self.guide.send_modify(|guide| guide.topology = topology.clone());
         self.topology = topology;
         self.choose();
@@ -142,14 +156,17 @@ impl Routes {
     pub fn target(&self, route: Route) -> usize {
         match route {
             Route::Leader(group) => self.targets[group],
-            Route::Via(node) => self.position(node),
+            Route::Spare(node) if !self.serves(self.position(node)) => self.targets[self.fit[0]],
+            Route::Spare(node) | Route::Via(node) => self.position(node),
         }
     }
 
     /// A read needs no decision group, so it need not stay with a leader that is cut off.
     pub fn target_of(&self, call: &Call) -> usize {
         match (call.kind(), call.route) {
-            (Kind::Read, Route::Leader(group)) => self.reach.stand_in_for(self.targets[group]),
+            (Kind::Read, Route::Leader(_) | Route::Spare(_)) => {
+                self.reach.stand_in_for(self.target(call.route))
+            }
             (_, route) => self.target(route),
         }
     }
@@ -200,20 +217,21 @@ impl Routes {
         self.needed[coordinator] = groups;
     }
 
-    pub fn set_window(&mut self, coordinator: usize, window: usize) {
-        self.windows[coordinator] = window;
-    }
-
     /// Picks the group for new work. `ahead` says behind how many calls it would wait in the client. Those that tie take turns.
-    pub fn steer(&self, outstanding: &Outstanding, ahead: impl Fn(GroupId) -> usize) {
+    pub fn steer(&self, outstanding: &ByRoute<usize>, ahead: impl Fn(Route) -> usize) {
         let open = self.open_groups();
-        let closed = &self.fit[open.len()..];
+        let is_spare = |&node: &NodeId| open.iter().all(|&it| self.nodes[self.targets[it]] != node);
+        let spares = self.fit_readers.iter().copied().rev().filter(is_spare).take(open.len());
+        let spares = spares.map(Route::Spare);
+        let spare = (spares.clone().find(|&it| outstanding[it] < CALLS_PER_SPARE))
+            .or_else(|| spares.min_by_key(|&it| outstanding[it]));
         self.guide.send_modify(|guide| {
-            let rank =
-                |&group: &GroupId| (ahead(group), outstanding.all[group], group <= guide.next);
+            let rank = |&group: &GroupId| {
+                let route = Route::Leader(group);
+                (ahead(route), outstanding[route], group <= guide.next)
+            };
             guide.next = open.iter().copied().min_by_key(rank).expect("there is one");
-            let is_full = outstanding.all[guide.next] >= self.windows[self.targets[guide.next]];
-            guide.readers = Readers::choose(guide.next, is_full, open.len(), closed, outstanding);
+            guide.reader = spare.unwrap_or(Route::Leader(guide.next));
         });
     }
 
@@ -248,37 +266,57 @@ impl Routes {
             (group.id, target.unwrap_or_else(|| self.position(line[0])))
         });
         self.targets = targets.collect();
-        self.fit = self.fit_groups(&leaders);
+        let slow;
+        (self.fit, slow) = self.fit_groups(&leaders);
+        self.fit_readers = self.fit_readers(&leaders, slow);
         self.guide.send_modify(|guide| {
             guide.leaders = leaders;
             guide.next = *self.fit.iter().find(|&&it| it == guide.next).unwrap_or(&self.fit[0]);
-            for reader in [&mut guide.readers.of_keys, &mut guide.readers.of_scans] {
-                if !self.fit.contains(reader) {
-                    *reader = guide.next;
-                }
+            if !matches!(guide.reader, Route::Spare(node) if self.fit_readers.contains(&node)) {
+                guide.reader = Route::Leader(guide.next);
             }
         });
     }
 
     /// Leaders are compared only with each other, so that none is avoided when all are busy. The open ones may be
     /// as slow as the best of them, or a crowded machine would have new work go round all the idle groups.
-    fn fit_groups(&self, leaders: &ByGroup<Option<NodeId>>) -> Vec<GroupId> {
+    /// Also returns the lag from which a coordinator is slow.
+    fn fit_groups(&self, leaders: &ByGroup<Option<NodeId>>) -> (Vec<GroupId>, u32) {
         let lag_of = |group: &Group| {
             let leader = self.position(leaders[group.id]?);
-            let serves = self.trusted[leader] && !self.reach.is_cut_off(leader);
-            serves.then_some((self.lags[leader], group.id))
+            self.serves(leader).then_some((self.lags[leader], group.id))
         };
         let groups = self.topology.decision_groups_at(u64::MAX).iter().take(self.in_use.0);
         let led = Vec::from_iter(groups.clone().filter_map(lag_of));
         let mut sorted = led.clone();
         sorted.sort_unstable();
         let Some(&(usual, _)) = sorted.get(sorted.len() / 2) else {
-            return groups.map(|group| group.id).collect();
+            return (groups.map(|group| group.id).collect(), 0);
         };
         let open = led.iter().take(self.needed().unwrap_or(led.len()));
         let usual = open.map(|&(lag, _)| lag).min().map_or(usual, |best| best.max(usual));
-        let quick = led.into_iter().filter(|&(lag, _)| lag < 2 * usual + LAG_MARGIN);
-        quick.map(|(_, group)| group).collect()
+        let slow = 2 * usual + LAG_MARGIN;
+        (led.into_iter().filter(|&(lag, _)| lag < slow).map(|(_, group)| group).collect(), slow)
+    }
+
+    /// Each read takes a timestamp from the catalog's leader. A zone that leads no group may be a distant region.
+    fn fit_readers(&self, leaders: &ByGroup<Option<NodeId>>, slow: u32) -> Vec<NodeId> {
+        let Some(catalog) = leaders[Topology::CATALOG] else { return Vec::new() };
+        let zone = |node| &self.topology.node(node).zone;
+        let is_fit = |&node: &NodeId| {
+            let at = self.position(node);
+            node != catalog
+                && self.views[at].first() == Some(&Some(catalog))
+                && self.serves(at)
+                && self.lags[at] < slow
+                && !self.topology.is_leaving(node)
+                && self.fit.iter().filter_map(|&it| leaders[it]).any(|it| zone(it) == zone(node))
+        };
+        self.topology.coordinators().iter().copied().filter(is_fit).collect()
+    }
+
+    fn serves(&self, coordinator: usize) -> bool {
+        self.trusted[coordinator] && !self.reach.is_cut_off(coordinator)
     }
 
     fn most_named(&self, group: &Group) -> Option<NodeId> {
@@ -330,8 +368,8 @@ pub mod tests {
         watch::Sender::new(Guide::new(&topology()))
     }
 
-    fn commits(counts: [usize; 5]) -> Outstanding {
-        Outstanding { all: counts.to_vec().into(), ..Outstanding::default() }
+    fn commits(counts: [usize; 5]) -> ByRoute<usize> {
+        ByRoute { leaders: counts.to_vec().into(), ..ByRoute::default() }
     }
 
     #[test]
@@ -393,8 +431,6 @@ pub mod tests {
         routes.set_trusted(3, false);
         assert_eq!(last_open(&routes), 2, "or ends when its giver falls silent");
 
-        routes.set_window(0, 9);
-        assert_eq!(last_open(&routes), 2, "a full window opens no other");
         routes.set_lag(1, LAG_MARGIN);
         assert_eq!(last_open(&routes), 3, "a leader is slow");
         routes.set_lag(1, 0);
@@ -423,48 +459,40 @@ pub mod tests {
     }
 
     #[test]
-    fn full_windows_open_no_more_groups() {
+    fn reads_go_to_the_last_coordinator_that_leads_nothing_busy_and_is_near_quick_and_well() {
         let mut file = topology().file().clone();
-        let (first, others) = (file.nodes[0].clone(), ["e", "f"].map(String::from));
+        let (first, others) = (file.nodes[0].clone(), ["e", "f", "g"].map(String::from));
         file.nodes.extend(others.map(|name| NodeEntry { name, ..first.clone() }));
-        let group = |first: usize| {
-            (0..3).map(|seat: usize| file.nodes[(first + seat) % 6].name.clone()).collect()
-        };
-        file.decision_groups = (0..6).map(group).collect();
-        let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide());
-        routes.set_view(2, [3, 0, 1, 2, 3, 4, 5].map(|node| Some(NodeId(node))).into());
-        (0..6).for_each(|coordinator| routes.set_window(coordinator, 0));
-        let open = [2, 3, 4, 5].map(|needed| {
-            routes.set_needed(2, needed);
-            routes.open_groups().len()
-        });
-        assert_eq!(open, [2, 3, 4, 5]);
-    }
-
-    #[test]
-    fn reads_go_to_the_last_fit_group_while_it_is_not_open_and_has_the_fewest_calls() {
-        let mut file = topology().file().clone();
-        let group = |first: usize| {
-            (0..3).map(|seat: usize| file.nodes[(first + seat) % 4].name.clone()).collect()
-        };
-        file.decision_groups = (0..4).map(group).collect();
+        file.nodes.iter_mut().for_each(|it| it.zone = Some("home".into()));
+        file.nodes[6].zone = Some("far".into());
+        let names = Vec::from_iter(file.nodes.iter().map(|it| it.name.clone()));
+        (file.catalog, file.decision_groups) = (names.clone(), vec![names; 2]);
         let guide = guide();
         let mut routes = Routes::new(Arc::new(Topology::new(file).unwrap()), guide.clone());
-        routes.set_view(1, [3, 0, 1, 2, 3].map(|node| Some(NodeId(node))).into());
-        routes.set_needed(1, 2);
-        let reader = |routes: &Routes, outstanding: [usize; 5]| {
-            let reads = vec![0, 0, 0, 0, outstanding[4]].into();
-            routes.steer(&Outstanding { reads, ..commits(outstanding) }, |_| 0);
-            guide.borrow().readers.of_keys.0
+        (0..7).for_each(|at| routes.set_view(at, [5, 0, 1].map(|it| Some(NodeId(it))).into()));
+        routes.set_needed(0, 2);
+        let reader = |routes: &Routes| {
+            routes.steer(&commits([0, 9, 8, 0, 0]), |_| 0);
+            guide.borrow().reader
         };
-        assert_eq!(reader(&routes, [0, 9, 8, 0, 7]), 4);
-        assert_eq!(reader(&routes, [0, 9, 8, 0, 8]), 2, "it has as many as an open group");
-        assert_eq!(reader(&routes, [0, 0, 1, 0, 0]), 1, "a quiet client wakes no other");
-        assert_eq!(reader(&routes, [0, 9, 8, 7, 7]), 2, "ids are spread over all the groups");
+        let [spare, leader] = [Route::Spare(NodeId(4)), Route::Leader(GroupId(2))];
+        assert_eq!(reader(&routes), spare, "6 is far away, and 5 leads the catalog");
+        let floods = [[0, 63], [0, 64], [9_000, 8_000]].map(|[third, fourth]| {
+            let nodes = vec![0, 0, 0, third, fourth].into();
+            routes.steer(&ByRoute { nodes, ..ByRoute::default() }, |_| 0);
+            guide.borrow().reader
+        });
+        assert_eq!(floods, [spare, Route::Spare(NodeId(3)), spare], "as many as groups are open");
 
-        assert_eq!(reader(&routes, [0, 9, 8, 0, 0]), 4);
-        routes.set_trusted(3, false);
-        assert_eq!(guide.borrow().readers.of_keys.0, 2, "a silent leader is left at once");
+        routes.set_lag(4, LAG_MARGIN);
+        assert_eq!(reader(&routes), Route::Spare(NodeId(3)));
+        assert_eq!(routes.target(spare), 4, "a slow one keeps the reads that it has");
+        routes.set_view(3, vec![None; 3]);
+        assert_eq!(reader(&routes), Route::Spare(NodeId(2)), "3 knows no catalog");
+
+        routes.set_trusted(2, false);
+        assert_eq!(guide.borrow().reader, leader, "a silent one is left at once");
+        assert_eq!((reader(&routes), routes.target(Route::Spare(NodeId(2)))), (leader, 0));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 use std::{collections::VecDeque, task::Waker};
 
-use ledgerline_model::{NodeId, limits::WINDOW_STUCK};
+use ledgerline_model::{GroupId, NodeId, limits::WINDOW_STUCK};
 use ledgerline_proto::Encoded;
 use ledgerline_protocol::{ClientWindow, ClientWindows, Moment};
 use tokio::sync::oneshot;
@@ -83,7 +83,7 @@ fn held_back_at(round_trip_ms: u64, backlog: usize, millis: u64) -> Vec<usize> {
             driver.sweep();
         }
         driver.send_backlogs();
-        driver.outstanding.all[GroupId(1)] - driver.flights.iter().len()
+        driver.outstanding.leaders[GroupId(1)] - driver.flights.iter().len()
     };
     (0..millis).map(&mut millisecond).collect()
 }
@@ -358,4 +358,20 @@ fn newcomers_go_first_if_the_crowd_has_time_or_cannot_be_saved() {
         let prompt = later.filter(|(_, wait)| wait.is_some_and(|it| it < 600)).count();
         assert!(prompt > 2_400 * rate, "at {rate}, only {prompt} were served promptly");
     }
+}
+
+#[test]
+fn reads_for_a_spare_keep_to_its_window_and_take_no_room_from_commits() {
+    let (mut driver, _commits) = driver_with(1);
+    let (made, route) = (driver.now, Route::Spare(NodeId(3)));
+    let _reads = Vec::from_iter((0..window() + 5).map(|_| {
+        let ((caller, ending), request) = (oneshot::channel(), Encoded::Read(Default::default()));
+        let deadline = made + TIMEOUT;
+        driver.start(Call { request, route, made, deadline, caller, ending: Ending::default() });
+        ending
+    }));
+    let out = |driver: &Driver| [0, 3].map(|link| driver.flights.in_window(link).all);
+    assert_eq!(out(&driver), [1, window()]);
+    reply_to_all(&mut driver, &Response::Read(Default::default()));
+    assert_eq!((out(&driver), driver.outstanding[route]), ([0, 5], 5));
 }
