@@ -1,5 +1,7 @@
 # A flood of reads
 
+Decisions 2 and 3 have since [been replaced](a-fixed-number-of-groups.md#reads-need-spares).
+
 **Problem.** `doors-open.toml` with three times the reads and `block_skew=0.6` asks for 75,000 seat maps a second, of up to 300 seats each.
 Buyers then had [a p99 of 0.3 to 4.7 s](runs/one-machine-after-the-lighter-leader.md#reads-through-an-idle-leader).
 
