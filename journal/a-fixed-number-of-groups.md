@@ -34,9 +34,9 @@ Gone are the leaders' requests for groups, the meter of a thread's capacity, the
 
 **Wrong guess: three.** [An earlier measurement](open-groups.md#why-all-eleven-stayed-open) had two at twice the median of three. In the simulator's scenes with a slow disk, three also lose: medians of 169 and 93 ms, against 131 and 66.
 
-**The ceiling may be lower with two.** In steps from 100,000 to 173,000 buyers a second, one run each, three groups committed 116,000 to 118,000 a second with 1% stolen.
+**The ceiling is about the same.** In steps from 100,000 to 173,000 buyers a second, one run each, three groups committed 116,000 to 118,000 a second with 1% stolen.
 Two committed 80,000 to 97,000 with 6% stolen, and eleven opened by load 80,000 to 104,000 with 15%. The stolen time makes the last two lower bounds. At the peak two leaders' threads are 0.85 busy.
-We chose the waits at the peak, since a group can be added and none can be removed.
+On a quiet host, two then committed 118,000 to 120,000 a second in `surge.toml`. And a group can be added, but none can be removed.
 
 ## How many on twelve machines
 
@@ -104,5 +104,12 @@ At the peak on 32 cores with two groups, a switch was dealt for each of 82 secon
 | Keys to one, and scans to another | −17% | +17% |
 
 So every read goes to one spare, and to further ones only when that has 64 out. [The first version](spares-for-keys-only.patch) kept scans with the waves, up to two for each commit.
-On eight crowded cores, with 3,000 buyers and 10,000 seat maps a second, that took 6% off the leaders' threads, but buyers' medians were 21 and 24 ms against 20 and 17 with no spare. So where cores are short, a spare may cost a little.
+One audited pair of whole runs on 32 quiet cores follows. The second of each also has a new backlog in the client, so the gain is not the spares' alone.
+
+| median; p99 of winners, losers and reads; µs | through the leaders | through spares |
+|---|---|---|
+| `peak.toml` | 32; 239, 350, 200; 212, with a slow spell | 32; 71, 101, 41; 210 |
+| `doors-open.toml` | 49; 92, 126, 68; 155 | 50; 85, 116, 50; 167 |
+
+On eight crowded cores, with 3,000 buyers and 10,000 seat maps a second, the first version took 6% off the leaders' threads, but buyers' medians were 21 and 24 ms against 20 and 17 with no spare. So where cores are short, a spare may cost a little.
 Where every coordinator leads, as in the default six, reads go to the leader that takes new ids. A flood of them then shares the commits' windows, as before it did only while all groups were open. That was not measured.
