@@ -537,3 +537,5 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [full-feeds-abort-whole-checkouts](full-feeds-abort-whole-checkouts.md): Slow shards had checkouts aborted after all their work
 - [slow-disks-shrink-the-windows](slow-disks-shrink-the-windows.md): Slow disks shrank the clients' windows, and left the cores idle
 - [overloaded-shard-looks-prompt](overloaded-shard-looks-prompt.md): An overloaded shard looked prompt, and was sent everything
+- [new-leader-is-asked-late](new-leader-is-asked-late.md): A shard asked a new decision leader up to 50 ms late
+- [compaction-stops-half-way](compaction-stops-half-way.md): A compaction stopped once its first merges had freed enough
