@@ -101,6 +101,7 @@ In turns within one run at 400 a second, the stores' log threads woke 11 to 17% 
 | The winners' p99 | 25, 26, 47 | 38, 25, 25 |
 
 Five pairs on `brambleway` say nothing: the load was 180 to 440, and both builds had medians from 33 ms to giving up. Their audits passed too.
+Nor do two pairs of `hot-section.toml` on `medium`, with groups of twelve, at 0.15 of its rate. The refused had a p99 of 88 and 817 ms before, and of 686 and 61 after, with clean audits.
 
 ## What was not kept
 
