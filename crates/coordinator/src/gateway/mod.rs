@@ -230,8 +230,12 @@ impl Gateway {
                 let call = self.calls.get_mut(number).expect("a call that ends is forgotten");
                 call.send(number, self.elections, shared);
             }
-            shared.send_resolves(group);
-            if let Some(count) = forwarding.poll_ping(shared.clock.now)
+            let ping = forwarding.poll_ping(shared.clock.now);
+            let awaited = shared.resolves.awaited(group, shared.clock.now);
+            if ping.is_some() || awaited.is_none_or(|it| !self.calls.contains(it.0)) {
+                shared.send_resolves(group);
+            }
+            if let Some(count) = ping
                 && let Some(leader) = shared.directory.leader_of(group)
             {
                 shared.send(leader.node, ToCoordinator::Ping { group, count });

@@ -52,7 +52,7 @@ impl Script {
 }
 
 /// Demands outcomes for the buyers of so many seconds of the peak, on machines that are 128 times too slow.
-pub fn resolve_a_backlog(seconds: usize) {
+fn resolve_a_backlog(seconds: usize) {
     let ids = 80_000 * seconds / 128;
     let mut script = Script::slow(Shape::default());
     let mut unasked = Vec::from_iter((0..ids).map(|_| script.new_id(0)));
@@ -83,6 +83,30 @@ pub fn resolve_a_backlog(seconds: usize) {
 #[test]
 fn the_ids_of_24_seconds_of_the_peak_are_resolved_in_time() {
     resolve_a_backlog(24);
+}
+
+#[test]
+fn a_large_backlog_of_ids_is_resolved_in_time() {
+    resolve_a_backlog(30);
+}
+
+#[test]
+fn a_resolve_waits_only_behind_several_that_are_unanswered_and_not_for_long() -> Result<()> {
+    for (are_several, within) in [(false, 40), (true, 170)] {
+        let mut script = Script::with(Setup::steady(Shape::default()));
+        let (_, gateway) = script.leader_and_gateway()?;
+        let [first, second, last] = [(); 3].map(|()| script.new_id(0));
+        script.hold(|_, message| message.contains("Resolve"));
+        match are_several {
+            true => _ = script.resolve_together(gateway, [first, second]),
+            false => _ = script.resolve_together(gateway, [first]),
+        }
+        script.lose_held();
+        let told = script.call(gateway, Ask::Resolve(last), ms(within)).and_then(|it| it.outcome());
+        ensure!(told == Some(CANCELLED), "after {within} ms it has been told {told:?}");
+        script.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

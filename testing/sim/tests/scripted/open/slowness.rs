@@ -73,13 +73,6 @@ fn a_shard_is_taken_over_across_slow_links() {
     logged.expect("a takeover of 1 MB has not ended in ten times its time on the link");
 }
 
-// Known issue: too-many-ids-in-doubt
-#[test]
-#[should_panic(expected = "ids are still in doubt after five seconds of cancelling")]
-fn a_large_backlog_of_ids_is_resolved_in_time() {
-    crate::cancelling::resolve_a_backlog(30);
-}
-
 // Known issue: writes-wait-for-copies-and-merges
 #[test]
 #[should_panic(expected = "outcomes have stopped for want of merges")]
