@@ -31,7 +31,7 @@ const OLD_PER_NEW: usize = 2;
 /// and far dearer than the calls that earned the window.
 const OLD_READS_PART: usize = 32;
 
-/// A time, and a serial number.
+/// When a call expires, and a serial number.
 type Place = (Instant, u64);
 
 /// Of one decision group.
@@ -57,9 +57,8 @@ pub struct Times {
 }
 
 struct Line<T> {
-    /// By when they will be late.
+    /// Those that are not known to be late.
     calls: BTreeMap<Place, (Times, T)>,
-    /// By when they expire.
     late: BTreeMap<Place, T>,
     /// A call is new until a windowful of later ones waits too. If it were new for a fixed time, one slow
     /// sync would put it behind the whole crowd. Some of these may have left.
@@ -68,7 +67,7 @@ struct Line<T> {
     is_crowd: bool,
     /// When the last stoppage ended.
     resumed: Option<Instant>,
-    /// When a call that was made then will be late. A later one with less time left, as a buyer's second, keeps its turn too.
+    /// When a call that was made then will expire. A later one with less time left, as a buyer's second, keeps its turn too.
     turns_until: Option<Instant>,
 }
 
@@ -169,7 +168,6 @@ impl<T> Backlog<T> {
         })
     }
 
-    /// Also notes which calls are late by now.
     pub fn pop_expired(&mut self, now: Instant) -> Option<T> {
         self.lines.iter_mut().find_map(|line| line.pop_expired(now))
     }
@@ -212,7 +210,7 @@ impl<T> Line<T> {
             self.new.clear();
         }
         self.serial += 1;
-        let place = (times.late, self.serial);
+        let place = (times.expired, self.serial);
         self.calls.insert(place, (times, call));
         self.new.extend((now - times.made < LONG).then_some(place));
     }
@@ -223,15 +221,16 @@ impl<T> Line<T> {
 
     fn new_go_first(&self) -> bool {
         let keeps_its_turn =
-            |it: Times| Some(it.made) < self.resumed || Some(it.late) < self.turns_until;
+            |it: Times| Some(it.made) < self.resumed || Some(it.expired) < self.turns_until;
         self.is_crowd && !self.first().is_some_and(keeps_its_turn)
     }
 
     fn pop(&mut self, old_may_go: bool, now: Instant) -> Option<(T, Age)> {
-        if let Some(Times { made, late, .. }) = self.first() {
+        self.set_late_ones_aside(now);
+        if let Some(Times { made, expired, .. }) = self.first() {
             self.is_crowd |= now - made >= LONG;
             if let Some(resumed) = self.resumed.filter(|&it| made < it) {
-                self.turns_until.get_or_insert(resumed + (late - made));
+                self.turns_until.get_or_insert(resumed + (expired - made));
             }
             if !self.new_go_first() {
                 return self.calls.pop_first().map(|(_, (_, call))| (call, Age::New));
@@ -250,12 +249,16 @@ impl<T> Line<T> {
     }
 
     fn pop_expired(&mut self, now: Instant) -> Option<T> {
-        while let Some(first) = self.calls.first_entry().filter(|it| it.key().0 <= now) {
-            let ((_, serial), (times, call)) = first.remove_entry();
-            self.late.insert((times.expired, serial), call);
+        self.set_late_ones_aside(now);
+        self.late.first_entry().filter(|it| it.key().0 <= now).map(|it| it.remove())
+    }
+
+    fn set_late_ones_aside(&mut self, now: Instant) {
+        while let Some(first) = self.calls.first_entry().filter(|it| it.get().0.late <= now) {
+            let (place, (_, call)) = first.remove_entry();
+            self.late.insert(place, call);
             self.is_crowd = true;
         }
-        self.late.first_entry().filter(|it| it.key().0 <= now).map(|it| it.remove())
     }
 }
 
@@ -325,6 +328,16 @@ mod tests {
             backlog.note_served(now - Duration::from_millis(ago_ms));
         }
         assert_eq!(leaving(&mut backlog, 0, now), [6_000, 20, 4_000, 0, 10, 5_000]);
+    }
+
+    #[test]
+    fn a_buyers_second_call_goes_with_the_first_calls_of_those_who_came_at_the_same_time() {
+        let (mut backlog, now) = backlog_of(&[6_100, 5_900]);
+        backlog.push(0, Kind::Other, times(0, PATIENCE - Duration::from_secs(6), now), now);
+        for ago_ms in [7_000, 500] {
+            backlog.note_served(now - Duration::from_millis(ago_ms));
+        }
+        assert_eq!(leaving(&mut backlog, 0, now), [6_100, 0, 5_900]);
     }
 
     #[test]
