@@ -23,6 +23,11 @@ pub const PROBE_AFTER: Duration = Duration::from_millis(100);
 /// A window grows while each round trip takes no longer. It is more than twice the round trip of
 /// the slowest link that we test.
 pub const TIMELY: Duration = ledgerline_model::limits::WINDOW_SPAN;
+/// Windows allow for syncs of up to this long. The rest of one is some fault's, or a queue's.
+pub const LONGEST_SYNC: Duration = Duration::from_millis(80);
+/// A decision waits for about so many syncs in a row, and its tally then for so many of a shard's.
+pub const SYNCS_OF_A_DECISION: u32 = 4;
+pub const SYNCS_OF_A_TALLY: u32 = 3;
 /// A request that has had no answer is sent again.
 pub const RESEND_AFTER: Duration = Duration::from_millis(400);
 

@@ -18,7 +18,7 @@
 use std::time::Duration;
 
 use crate::Moment;
-use crate::timing::TIMELY;
+use crate::timing::{LONGEST_SYNC, SYNCS_OF_A_DECISION, SYNCS_OF_A_TALLY, TIMELY};
 
 /// The windows together are never smaller, for each [`TIMELY`] that they hold. From there they double with each round trip.
 const LEAST_TOTAL: usize = 512;
@@ -30,11 +30,10 @@ const PERIODS: usize = 8;
 const CROWDED_PERIODS: usize = PERIODS / 2;
 /// With a call for each of the 32,768 streams that connections share, this is less than a gateway holds for one group.
 const LARGEST_BURST: usize = 17_000;
-/// The windows hold this many times a call's wait for the logs, if that is more. So they can still grow by three quarters with each call.
+/// The windows hold this many times a commit's wait for the logs, if that is more. A parcel can add half to that
+/// wait, and the rest lets them grow.
 const LOG_WAITS: f64 = 1.75;
-/// That of syncs of 80 ms. The rest of a wait is some fault's, or a queue's.
-const LONGEST_LOG_WAIT: Duration = Duration::from_millis(600);
-/// It is averaged over about this time.
+/// That wait is averaged over about this time.
 const LOG_WAIT_MEMORY: Duration = Duration::from_millis(500);
 
 /// What all of a coordinator's clients have in common.
@@ -135,7 +134,8 @@ impl ClientWindows {
     pub fn allow_for_logs(&mut self, wait: Duration, now: Moment) {
         let (mean, seen) = self.log_wait;
         let weight = (now - seen).min(TIMELY).div_duration_f64(LOG_WAIT_MEMORY);
-        let mean = mean.mul_f64(1.0 - weight) + wait.min(LONGEST_LOG_WAIT).mul_f64(weight);
+        let wait = wait.min((SYNCS_OF_A_DECISION + SYNCS_OF_A_TALLY) * LONGEST_SYNC);
+        let mean = mean.mul_f64(1.0 - weight) + wait.mul_f64(weight);
         self.log_wait = (mean, now);
     }
 

@@ -2,6 +2,7 @@
 
 use ledgerline_model::Timestamp;
 use ledgerline_model::status::{DecisionStats, ReplicaStatus, Work};
+use ledgerline_protocol::timing::{SYNCS_OF_A_DECISION, SYNCS_OF_A_TALLY};
 use ledgerline_protocol::{Moment, work};
 use ledgerline_storage::{Fault, Job};
 
@@ -27,11 +28,11 @@ impl DecisionReplica {
     }
 
     /// About how long a commit waits for this group's log and then for a shard's tally, however few commits there are.
-    /// Each takes three or four syncs. Only a leader can tell that the shards' disks are slower than its own.
+    /// Only a leader can tell that the shards' disks are slower than its own.
     pub fn log_wait(&self, now: Moment) -> std::time::Duration {
         let sync = self.replica.recent_write();
         let asked = self.decision_leader.as_ref().and_then(|it| it.telling.progress().0);
-        4 * sync + (3 * sync).max(now - asked.unwrap_or(now))
+        SYNCS_OF_A_DECISION * sync + (SYNCS_OF_A_TALLY * sync).max(now - asked.unwrap_or(now))
     }
 
     pub fn newest_commit(&self) -> Timestamp {

@@ -91,8 +91,9 @@ impl Load {
         let room = cx.shared.tuning.transactions;
         let is_flooded = self.is_flooded(&cx.shared.tuning);
         self.admission.narrow(is_flooded.then(|| room.div_ceil(128)));
-        self.admission.allow_for_distance(cx.shared.timestamp_client.reach.allowance());
-        proposals.note_sync(cx.replica.recent_write());
+        let sync = cx.replica.recent_write();
+        self.admission.allow_for(cx.shared.timestamp_client.reach.allowance(), sync);
+        proposals.note_sync(sync);
         self.admission.review_holds(|plan| self.feeds.awaited_by(&plan.branches, cx.now));
         cx.shared.budget.slice()
     }

@@ -29,7 +29,7 @@ mod window;
 use std::{collections::VecDeque, time::Duration};
 
 use ledgerline_model::{ByGroup, GroupId, Topology};
-use ledgerline_protocol::timing::{ADMISSION_WAIT, TIMELY};
+use ledgerline_protocol::timing::{ADMISSION_WAIT, LONGEST_SYNC, SYNCS_OF_A_DECISION, TIMELY};
 use ledgerline_protocol::{CommitPlan, Moment, Unavailable};
 
 use self::{line::Line, trend::Trend, window::Window};
@@ -237,12 +237,14 @@ impl Admission {
         self.window(self.own).cap = most;
     }
 
-    /// Answers are timely for so much longer, since the groups' majorities are far away.
-    pub fn allow_for_distance(&mut self, allowance: Duration) {
-        if self.large.window.allowance != allowance {
+    /// Answers are timely for so much longer, since the groups' majorities are far away. Outcomes also wait for
+    /// syncs that take so long, however few there are.
+    pub fn allow_for(&mut self, distance: Duration, sync: Duration) {
+        if self.large.window.allowance != distance {
             let lanes = self.lanes.values_mut().flatten().chain([&mut self.large]);
-            lanes.for_each(|lane| lane.window.allowance = allowance);
+            lanes.for_each(|lane| lane.window.allowance = distance);
         }
+        self.window(self.own).allowance = distance + SYNCS_OF_A_DECISION * sync.min(LONGEST_SYNC);
     }
 
     /// Takes back one that was admitted, to wait for room in that shard's feed.

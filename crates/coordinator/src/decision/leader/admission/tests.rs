@@ -176,6 +176,23 @@ fn a_round_trip_that_grows_long_is_not_taken_for_a_lack_of_capacity() {
     assert_eq!((far.turned_away, far.longest_wait), (0, ms(90)));
 }
 
+/// The votes take 240 ms, which is timely, and the log 320.
+#[test]
+fn nor_are_the_syncs_that_an_outcome_waits_for() {
+    let Model { mut admission, mut now, .. } = Model::new([0, 0], ms(0));
+    admission.allow_for(ms(0), ms(80));
+    let mut sequence = 0;
+    for _ in 0..8 {
+        while admission.shut().next().is_none() {
+            sequence += 1;
+            admission.admitted(sequence, 0, now);
+        }
+        now = now + ms(240 + 320);
+        admission.decided(sequence, now);
+    }
+    assert_eq!(admission.window(OWN).size(), ATTEMPTS);
+}
+
 #[test]
 fn a_burst_waits_its_turn_and_drains_at_the_shards_full_rate() {
     let mut model = Model::new([40, 40], ms(2));
