@@ -23,8 +23,11 @@ use crate::{Place, Progress, Source, dates};
 const PATIENCE: Duration = Duration::from_millis(150);
 /// For a majority of a shard to name its losses. A segment waits meanwhile.
 const SHARD_PATIENCE: Duration = Duration::from_secs(1);
-/// A segment takes no more of a group's log once it has so much.
+/// A segment takes no more of a group's log once it has so much. A backup tells of its progress after each.
 const GROUP_BYTES: usize = 4 << 20;
+/// A continuous archive's takes the group's share of this, if that is more. Each segment costs several round trips and
+/// syncs, so small ones could not keep up with a few busy groups.
+const SEGMENT_BYTES: usize = 32 << 20;
 /// A hold that stands still lapses after a day.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(12 * 3_600);
 
@@ -229,8 +232,11 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
         // If the request for the watermark was lost, other entries may keep coming without it.
         let began = self.source.now();
         let has_time = || self.source.now().abs_diff(began) < PERIOD;
+        let groups = self.tail.borrow().as_ref().map_or(1, |it| it.cursors.len() - 1);
+        let most_bytes =
+            GROUP_BYTES.max(if self.is_continuous { SEGMENT_BYTES / groups } else { 0 });
         let mut assembly = Assembly::default();
-        while after.mark < fresh && bytes < GROUP_BYTES && has_time() || assembly.is_waiting() {
+        while after.mark < fresh && bytes < most_bytes && has_time() || assembly.is_waiting() {
             // Its log has no mark. A replica that is behind costs only time, since the next round has another.
             if is_catalog {
                 let end = lenders.borrow(self.source, group, Borrow::End, patience).await;
@@ -261,7 +267,7 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
             bytes += entries.map(|it| it.data.len()).sum::<usize>();
             stretches.extend(assembled);
         }
-        Ok(Ok(bytes >= GROUP_BYTES))
+        Ok(Ok(bytes >= most_bytes))
     }
 
     fn may_take_parcels(&self) -> bool {
