@@ -125,6 +125,7 @@ The code of a design that lost is often a patch beside its page.
 - [A leader whose host steals its cores](a-robbed-leader.md)
 - [A slow machine's start](a-slow-machines-start.md)
 - [A start after a power cut](a-start-after-a-power-cut.md)
+- [Listening while the logs are read](listening-while-the-logs-are-read.md)
 - [Links that half work](links-that-half-work.md)
 - [Pings in turns](pings-in-turns.md)
 - [Leaving by way of a hollow follower](leaving-by-a-hollow-follower.md)

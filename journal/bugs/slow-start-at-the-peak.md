@@ -45,6 +45,9 @@ What remains is the reading of the logs, and then [1.5 s of listening](slow-star
 The simulator shows a cause for that: where syncs are slow, as on a disk that 162 nodes are reading, [a group's members took their generations one after another](seals-slow-a-recovery.md). That is fixed, but the recorder's run at the peak has not been repeated.
 The listening overlaps the elections. The last two seconds are still not traced: they hold the roll calls, the shards' takeovers and the backlog of every client. The default groups of twelve read about as many logs as eleven groups of five, but each coordinator applies all the busy ones.
 
+**Traced since,** [at a tenth of the peak](../listening-while-the-logs-are-read.md). Nodes now dial and listen while they read, which saves up to 1.5 s, and a default cluster has far fewer decision logs to read. With 30 nodes on eight cores, outcomes took 1.7 to 1.9 s.
+With 162 nodes on three or four cores they still took 5 to 10 s, most of it while the coordinators applied their logs and rejoined. The recorder has not been run at the peak since.
+
 **Expected to fail:** `test_recorder[slow-start-at-the-peak]`, in `tests/test_known_issues.py`.
 
 **Checked.** An independent check read the removal of spare files, and found no fault. It killed a leader ten times among 2,125 large commits, with no damage or wrong read, but did not confirm that a file was removed in that run.

@@ -12,4 +12,6 @@ One of the store's commits was reported as cancelled 30 ms after the coordinator
 **Cost.** After a power cut, ids from before the start are answered 1.5 s after the logs have been read. The groups are ready about 0.6 s after that reading, so a long start costs those ids up to 0.9 s more.
 A leader's own gateway now sends them again as soon as the listening ends, which saves up to 0.4 s.
 
+Nodes now [really listen while they read](../listening-while-the-logs-are-read.md), which gives that time back.
+
 **Tests.** `reshaping::so_it_does_however_long_the_coordinators_have_read_their_logs` and the two after it. The planted bug is `listens-while-reading-its-logs`.
