@@ -41,6 +41,9 @@ pub struct Tuning {
     pub entry_bytes: usize,
     /// A wave with this much of bodies is logged as a parcel. A smaller one would save less than the frame that it may add.
     pub parcel_bytes: usize,
+    /// None is made while an archive is further behind, and one that it has not read in half as long again is logged
+    /// whole. The archiver then needs memory for so much of the log, and a new member may wait so long to join.
+    pub archive_lag: Duration,
     /// A shard takes no new branch while this much waits for its log. The branches and reads that it
     /// has yet to answer may hold four times as much.
     pub backlog_bytes: usize,
@@ -129,6 +132,7 @@ impl Default for Tuning {
             chunk_bytes: 512 << 10,
             entry_bytes: 896 << 10,
             parcel_bytes: 16 << 10,
+            archive_lag: Duration::from_secs(8),
             backlog_bytes: 32 << 20,
             waiters: 20_000,
             long_walk: 32,

@@ -28,7 +28,7 @@ impl Replica {
             && self.room.is_ample()
             && !self.is_short_of_log()
             && self.peers().filter(keeps_up).count() + 1 >= HOLDERS
-            && self.parcels.bytes() < 2 * self.tuning.feed_bytes
+            && self.parcels.bytes() < (2 * self.tuning.feed_bytes).max(self.tuning.log_bytes / 3)
     }
 
     /// It is packed on another thread, and reaches the log in a later turn, unless a [`Yield`](super::Event::Yield)

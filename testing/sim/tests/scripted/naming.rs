@@ -33,6 +33,7 @@ fn setup() -> Setup {
     let setup = Setup::steady(Shape { coordinators: 12, replicas: 12, ..Shape::default() });
     let tuning = Tuning {
         parcel_bytes: 1,
+        archive_lag: ms(2_000),
         checkpoint_log_bytes: 32 << 10,
         catch_up_bytes: CATCH_UP_BYTES,
         ..setup.tuning

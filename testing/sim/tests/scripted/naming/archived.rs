@@ -82,6 +82,24 @@ fn an_archiver_that_keeps_up_has_no_body_logged_whole() -> Result<()> {
     script.finish_without_a_gap(&shelf)
 }
 
+/// An archiver is slow just when the machines are, so that must not add to their work.
+#[test]
+fn nor_has_one_that_is_five_seconds_behind() -> Result<()> {
+    let tuning = Tuning { archive_lag: Tuning::default().archive_lag, ..setup().tuning };
+    let (mut script, shelf) = Script::archiving(Setup { tuning, ..setup() }, 0)?;
+    script.tasks().kill_all();
+    for second in 0..10 {
+        if second == 5 {
+            script.start_an_archiver(&shelf);
+        }
+        probe::take();
+        script.sell_for(1_000);
+        let probes = probe::take();
+        ensure!(probes.contains(NAMED) && !probes.contains(RELOGGED), "in second {second}");
+    }
+    script.finish_without_a_gap(&shelf)
+}
+
 #[test]
 fn unread_parcels_outlast_the_disks_of_the_leader_and_four_more() -> Result<()> {
     let (mut script, shelf) = Script::with_unread_parcels()?;

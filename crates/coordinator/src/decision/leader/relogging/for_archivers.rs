@@ -13,10 +13,8 @@ use crate::decision::outcomes::Record;
 use crate::decision::unread::GATHERED_AHEAD;
 use crate::shared::budget::cost;
 
-/// No parcel is made while a hold is further behind. An archiver's follows the log by two of its rounds, or 0.8 s.
-const MOST_LAG: Duration = Duration::from_secs(2);
-const OVERDUE_AFTER: Duration = Duration::from_secs(3);
-/// The same by the log's size, as shares of its bound. At three quarters the group would refuse work.
+/// Of the log's bound. At the first parcels end, and at the second they are logged whole, whatever their age. At three
+/// quarters the group would refuse work.
 const MOST_SHARE: f64 = 0.4;
 const OVERDUE_SHARE: f64 = 0.5;
 /// Parcels that are logged twice cost more than none.
@@ -40,11 +38,11 @@ pub struct ForArchivers {
 }
 
 impl ForArchivers {
-    fn note(&mut self, now: Moment, index: u64) {
+    fn note(&mut self, now: Moment, index: u64, overdue_after: Duration) {
         if self.indexes.back().is_none_or(|it| it.1 < index) {
             self.indexes.push_back((now, index));
         }
-        while self.indexes.get(1).is_some_and(|it| now - it.0 >= OVERDUE_AFTER) {
+        while self.indexes.get(1).is_some_and(|it| now - it.0 >= overdue_after) {
             self.indexes.pop_front();
         }
     }
@@ -60,12 +58,14 @@ impl DecisionLeader {
         let (own, now) = (&mut self.relogging.for_archivers, cx.now);
         let (applied_index, share) =
             (cx.replica.applied_index(), cx.replica.log_share_with_parcels());
-        own.note(now, applied_index);
-        let owed_index = own.index_before(now, MOST_LAG).unwrap_or(own.indexes[0].1);
+        let most_lag = cx.shared.tuning.archive_lag;
+        let overdue_after = most_lag * 3 / 2;
+        own.note(now, applied_index, overdue_after);
+        let owed_index = own.index_before(now, most_lag).unwrap_or(own.indexes[0].1);
         let is_prompt = |index| index >= owed_index && now >= own.resume_at && share < MOST_SHARE;
         own.lag = !cx.state.holds.archived_index().is_none_or(is_prompt);
         let is_filling = share >= OVERDUE_SHARE;
-        let overdue_index = own.index_before(now, OVERDUE_AFTER).unwrap_or_default();
+        let overdue_index = own.index_before(now, overdue_after).unwrap_or_default();
         let overdue_index = if is_filling { applied_index } else { overdue_index };
 
         let Some(unread) = &cx.state.unread else { return };
