@@ -19,7 +19,7 @@ The real runs here had data in memory and eight cores of a machine with three to
 | Wait for room with the votes in hand | Argued. It wastes no work, but a shard that has stalled would hold keys in the others. |
 | Log no abort when the last check fails | Argued. The work is lost either way, and the caller would have no outcome. |
 
-In the simulator, a burst of twice what the feeds hold now commits whole. No real run here filled the feeds, so the gain was not timed.
+In the simulator, a burst of twice what the feeds hold now commits whole. It had 58 of 120 aborted before. The gain was not timed on real processes.
 
 **What went.** The leader used to begin nothing while two full entries waited for its log. [That never showed a gain of its own](more-load-fewer-sales.md#each-change-by-itself), and the group's own window bounds the same queue. The lanes' hold now serves the feeds.
 
@@ -55,11 +55,12 @@ A few hundred busy payees still pass each other in their turns. The window does 
 | The shard says how long each branch waited for its thread | Not built. It needs a new message, but could keep the whole queue in admission, where it holds no keys. |
 
 A branch that a shard sends back as blocked frees only its own place, and does not grow the window. If it was the newest and the window is still shut, it clears the rest as before, since no other answer need come.
+Of 1,500 commits for a shard whose log had stalled, sent at 1,000, 5,000 and 20,000 a second, 1,278, 254 and 69 now wait at the shard, where 1,500, 766 and 254 did. So it helps only at high rates: each probe still lets in another window.
 
 ## The clients' windows
 
 **Decision** (`crates/protocol/src/window.rs`). They hold what was served in 250 ms, or in 1.75 times a commit's wait for the logs if that is longer. A coordinator counts seven of its own syncs for that, or four and the wait for a tally if it leads.
-It averages over half a second, and counts no more than 600 ms.
+It averages over half a second, and counts syncs of 80 ms at most. A decision group's own window allows for four such syncs too, since with a parcel its commits then take over its 500 ms.
 
 Twelve coordinators and six shards, offered 14,000 buyers a second, with every sync delayed. One run each.
 
@@ -69,6 +70,9 @@ Twelve coordinators and six shards, offered 14,000 buyers a second, with every s
 | 80 ms | Not run | 13,900 after the first 2 s. Nobody gave up in 16 s |
 
 The first build still opened three groups, and the second kept to two.
+
+Offered 30,000 a second with syncs of 80 ms, that cluster sold about 10,000 once its feeds were full, and none was aborted as busy. We infer that the limit was the two shards of orders, which log one batch of 512 KiB at a time.
+The windows then hold a second's work, which is as long as a commit may wait in a lane. So the leaders turned away up to 67,000 calls a second from a client that obeyed. Limiting the windows to the logs' wait and 250 ms did not change that, and was left out.
 
 | option | verdict |
 |---|---|

@@ -11,4 +11,4 @@ They did the same after two seconds in which nothing was served.
 
 **Tests.** `window::tests::nor_is_a_slow_disk_but_an_overload_there_still_has_a_bounded_queue` and `a_window_is_as_large_after_a_stoppage_as_before`, in `crates/protocol`. They test the rule, and not how a node measures that wait.
 
-**Cost.** An overload on slow disks has a longer queue: up to 1.05 s in all, with syncs of 80 ms.
+**Cost.** An overload on slow disks has a longer queue: about a second in all with syncs of 80 ms, so that leaders then turn away calls of clients that obey.

@@ -93,17 +93,20 @@ fn commits_that_are_stuck_give_their_room_up() -> Result<()> {
 /// The shard sends each branch back at once, and has the next attempt wait for room in its backlog.
 #[test]
 fn a_shard_whose_log_is_behind_is_not_sent_everything_that_comes() -> Result<()> {
-    let mut script = tuned(|it| it.backlog_bytes = 16 << 10);
+    let mut script = tuned(|it| it.backlog_bytes = 1 << 20);
     stall_seats(&mut script, &[Lane::Log]);
-    let calls = offer(&mut script, (0..100).map(checkout));
-    let asks = Vec::from_iter((100..1_100).map(|it| script.transaction(checkout(it))));
-    for asks in asks.chunks(10) {
-        asks.iter().for_each(|ask| _ = script.send(C2, ask.clone(), ms(5_000)));
-        script.run_for(ms(1));
+    let filler = |it: usize| vec![ops::put("block", &it.to_string(), &" ".repeat(8 << 10))];
+    offer(&mut script, (0..130).map(filler));
+    for number in 0..1_500 {
+        let name = number.to_string();
+        let ask = script.transaction(vec![ops::put(&name, "1", ""), ops::open(&name, false)]);
+        script.send(C2, ask, ms(5_000));
+        if number % 5 == 0 {
+            script.run_for(ms(1));
+        }
     }
-    ensure!(count(&mut script, &calls).0 < 100, "{LOST_TRACK}");
     let waiters = script.shard_stats(SEATS[0]).map(|it| it.waiters);
-    ensure!(waiters.is_some_and(|it| (1..300).contains(&it)), "{waiters:?} wait at the shard");
+    ensure!(waiters.is_some_and(|it| (1..400).contains(&it)), "{waiters:?} wait at the shard");
     stall_seats(&mut script, &[]);
     script.finish()
 }
