@@ -138,6 +138,7 @@ The code of a design that lost is often a patch beside its page.
 - [Credit for what is really outstanding](credit-for-what-is-outstanding.md)
 - [Clients that keep asking](forwarding.md)
 - [Clearing a crowd](clearing-a-crowd.md)
+- [Serving a backlog](serving-a-backlog.md)
 - [The real client against simulated nodes](the-client-in-the-simulator.md)
 - [First tries first](first-tries-first.md)
 - [Cancelling in bulk](cancelling-in-bulk.md)

@@ -1,5 +1,7 @@
 # Clearing a crowd
 
+The pace and the rescue below have [since been replaced](serving-a-backlog.md).
+
 **Problem.** After a burst, newcomers waited for seconds although [the client's backlog](a-window-for-each-client.md) lets them overtake. In [the search](searching-for-collapses.md),
 each second's p99 fell by one second a second, so some newcomers were waiting for the end of the crowd. We found four causes.
 
