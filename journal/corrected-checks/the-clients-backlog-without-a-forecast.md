@@ -1,6 +1,6 @@
 # The client's tests, once its forecast was deleted
 
-**This has had no review yet.** The tests were not wrong: [the design that they described was replaced](../serving-a-backlog.md). All are in `crates/client/src`.
+The tests were not wrong: [the design that they described was replaced](../serving-a-backlog.md). All are in `crates/client/src`.
 
 | test | what changed | is it as strict? |
 |---|---|---|
@@ -10,3 +10,14 @@
 | The three tests of `pace.rs`, the three of a paced crowd in `backlog.rs`, the three of `laggards.rs`, and `a_surge_spills_over_no_more_groups_than_are_open` | Deleted with their subjects. So were the lines about a paced crowd, a resting group and a spill in three tests of `backlog.rs` and `routes.rs`. | |
 
 **The benchmark** gave every call 11 s. It now gives each a second more than its buyer has left, which is the same for a first call. Buyers still leave at 10 s.
+
+## Review
+
+An independent reading, which ran nothing, **rejected three of these changes.**
+
+- **The looser waits.** Five of six limits were raised for the same load, two of them from 55 or 115 ms to 250. A cost that was chosen still needs the old limits, as a known issue that is expected to fail.
+- **The deleted test of a crowd.** It demanded a result and no mechanism: that nobody from an 8 s surge runs out of time. The new client fails it, and the new tests of a surge excuse the surge's own buyers. It must come back, passing or as a known issue.
+- **The benchmark's timeouts.** It is the load of several fault scripts, and a second call now moves forward in the backlog. `Client::transact` gives each call the whole timeout, so its callers do not gain that, and no test shows what they get.
+  Until it does the same, a pass with the new timeouts says less than one with the old.
+
+It accepted the rest. The test of stuck calls keeps its demand after one answer, and new tests cover a shard that is away and calls far beyond the window. The last row's tests were only about what is gone.
