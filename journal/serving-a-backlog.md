@@ -72,6 +72,7 @@ Steering by calls in flight alone was argued and not built. With full windows, i
 ## On real processes
 
 Six or eight cores of a machine whose other work took a third to two thirds of them, with data in memory. So trust the counts more than the times. One run each, in turns, with the same nodes. Every audit passed.
+**The last column also has the benchmark's new timeouts,** which help the buyers who call again. Only the model tells the two apart, in its row "by age".
 
 | scene | the earlier client | now |
 |---|---|---|
@@ -88,6 +89,17 @@ The nine were interactive buyers. The backlog was then in order of lateness, whi
 
 One pair of runs on 32 quiet cores had `surge.toml` at half its length. The earlier client committed 118,000 to 120,000 a second, and 111,402 who came after the surge gave up. With this one, and with reads sent to spares,
 nobody did, but it committed **95,000 to 101,000**. The rows above do not reproduce that, and the windows were full. A slow spell of the disk and the spares' reads are both suspects. It was not traced.
+
+The scripts ran on those eight cores, with the new timeouts too:
+
+| script | verdicts |
+|---|---|
+| `overload-outlasts-a-pause-on-a-slow-disk` | Five passes in five runs |
+| `slow-commits-keep-all-groups-open` | While other work left no core idle: **two failures**, in which buyers gave up even before the stoppage, and three without a verdict. A copy at half the rate failed too, with 3 cores left to it. Later, on `83f1c851` and a calmer machine, five passes in five |
+| `jam-after-outage` | No verdict in two runs, which ran out of time. A shortened copy would have failed at the script's rate, which was about all that the cores could carry, and passed at two thirds of it |
+| The search | Seed 3 recovered in 1 s. Seeds 2 and 4 did not recover. The earlier client took 5 s on seed 2 once, and once did not recover. It was not run on seed 4 |
+
+The recorder's `buyers-give-up-after-a-pause` needs 32 cores, and was not run.
 
 ## The price
 

@@ -21,3 +21,6 @@ An independent reading, which ran nothing, **rejected three of these changes.**
   Until it does the same, a pass with the new timeouts says less than one with the old.
 
 It accepted the rest. The test of stuck calls keeps its demand after one answer, and new tests cover a shard that is away and calls far beyond the window. The last row's tests were only about what is gone.
+
+**Since the review,** the first two tests are back unchanged, as [expected failures](../bugs/surges-crowd-is-served-late.md). That has had no review.
+The benchmark's change stands, `transact` is unchanged, and no script was run again with the old timeouts.

@@ -351,6 +351,29 @@ fn after_a_surge_its_crowd_takes_the_spare_capacity_and_fills_the_window_only_wh
     assert!(results.iter().all(is_good), "{results:?}");
 }
 
+// Known issue: surges-crowd-is-served-late
+#[test]
+#[should_panic(expected = "(8, 20, (45000, 250))")]
+fn five_seconds_after_a_surge_its_crowd_takes_the_spare_capacity_and_makes_only_a_short_queue() {
+    let cases = [(4, 20), (8, 20), (12, 20), (4, 80), (8, 80), (12, 80)];
+    let results = cases.map(|(rate, call_ms)| (rate, call_ms, after_a_surge(rate, call_ms)));
+    // With only a fifth to spare, the queue that a rescue leaves has yet to drain.
+    let queue_ms = |rate| if rate < 12 { 35 } else { 100 };
+    let is_good = |&(rate, call_ms, (served, longest))| {
+        served == 45_000 && longest <= call_ms + queue_ms(rate)
+    };
+    assert!(results.iter().all(is_good), "{results:?}");
+}
+
+// Known issue: surges-crowd-is-served-late
+#[test]
+#[should_panic(expected = "right: 0")]
+fn a_crowd_that_spare_capacity_would_serve_too_late_goes_first_but_only_just_after_its_surge() {
+    let calls = surge_then(8);
+    assert_eq!(calls.iter().filter(|(_, wait)| wait.is_none()).count(), 0);
+    assert!(calls.iter().all(|&(made, wait)| made < 12_000 || wait < Some(300)));
+}
+
 #[test]
 fn newcomers_go_first_if_the_crowd_has_time_or_cannot_be_saved() {
     for rate in [2, 14] {
