@@ -91,3 +91,8 @@ We tried to drop the halving. `small` had two cores, and callers that just resen
 | Not halved, but resends fill only half | 14,500, 9,500 | 12,615, 68,373 |
 
 So it stays.
+
+## The surge
+
+`surge.toml` ran once at 0.12 of its rates, with 200,000 accounts, on twelve coordinators and six shards. 70,035 buyers gave up, all but 746 of them by the 56th second. None did from the 64th to the 72nd, which is the last count that we have.
+The last phase begins in the 53rd, so at most those of its first second can be among them. The cluster's best rate was not measured, so this does not show that sales stayed at 90% of it. The run's time limit ended it during its second audit.

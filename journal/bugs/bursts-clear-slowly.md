@@ -35,6 +35,16 @@ On `ac6ee001`, on quiet cores, the four took 0, 3, 4 and 4 s. That passes, by no
 
 **Tried.** The fixes for [surges](retries-outlast-the-surge.md) and for [overload that was noticed late](overload-is-noticed-late.md). Side by side on eight seeds, they showed neither a gain nor a loss here.
 
-A fifth cause was that [a paced crowd held its share beside the newcomers'](../first-tries-first.md#clients-that-keep-to-their-windows), so their wait grew with their load, up to the whole 250 ms. That is fixed only for a crowd that cannot be served in time, and the search has not been run since.
+A fifth cause was that [a paced crowd held its share beside the newcomers'](../first-tries-first.md#clients-that-keep-to-their-windows), so their wait grew with their load, up to the whole 250 ms. That is fixed only for a crowd that cannot be served in time.
+
+The search was run once more, with the Rust client that keeps its window full and with [the changes to admission](../credit-for-what-is-outstanding.md). The machine had three to six times as many busy threads as cores. Seed 1 passed, and the others failed.
+
+| seed | p99 before the burst, ms | in each second after it |
+|--:|--:|---|
+| 2 | 58 to 74 | 961, 125, 66, 48, 56, 48, 94, 90, **335** |
+| 3 | 420 to 528 | 474, 217, 225, 190, 217, 209, 227, **273**, 154 |
+| 4 | 121 to 129 | Over 1,500 throughout, and still **2,932** in the ninth. 5,113 who came after the burst gave up |
+
+Seeds 2 and 3 had cleared their crowds within two seconds, and each failed by one later second, which the machine may explain. Seed 4's crowd was more than could be served in ten seconds, and lasted. It was not traced.
 
 **Expected to fail:** `test_search`, in `tests/test_known_issues.py`. It runs the first four seeds, and may pass by luck. A failed audit fails CI.

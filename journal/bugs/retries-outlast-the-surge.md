@@ -55,6 +55,9 @@ The cause is still there on `e4dd6fe8`. With 11,500 buyers a second, which two c
 
 [First tries now go before resends](../first-tries-first.md), so few newcomers join a crowd. On `3fffd7b0`, on six cores of a busy machine, the script passed twice and once reached no verdict. But sales took about 15 s to recover, and 86,432 and 46,623 who came after the surge gave up, so it stays open.
 
+With [a shard's backlog in view](../credit-for-what-is-outstanding.md#a-shards-window-was-blind), on a very busy machine, five runs in a row passed three times and twice reached no verdict. Sales took 8 to 12 s to recover, and 16,181, 31,735 and 33,827 who came after the surge gave up.
+One run just before those changes passed too, with 23,324. So they did not mend this. While 125,000 to 150,000 calls a second were turned away, the API's threads had 30% of the two cores, in a flat profile, and the shard that set the pace had 10%.
+
 **Cost.** A stream that ignores its window can be turned away where it used to wait, and on a cluster whose calls take over 140 ms it then gets about 512 at a time for each coordinator.
 Its calls that are stuck on an absent shard each keep a place for half a second, as the Rust client's do, and its connection's calls take up to 40 ms longer. A short timeout at a busy shard now gives `unknown` where it gave `unavailable`, and keys are held for up to a second longer.
 A client of HTTP/2 can get 503 from a crowded node where it used to wait. Turning a call away still takes about 3 µs on a stream, and far more over HTTP. So a cluster that has almost no capacity to spare, and whose API shares its cores with the stores, is slow to clear a crowd.
