@@ -167,6 +167,7 @@ The code of a design that lost is often a patch beside its page.
 - [Pacing by distance and by cores](pacing-by-distance-and-cores.md)
 - [Bundles for the slowest follower](bundling.md)
 - [Dozing through ticks](dozing.md)
+- [What else the peak on one machine was tried for](the-peak-with-two-groups.md)
 - [Fixed costs](fixed-costs.md)
 - [Small savings in logs, feeds and tables](small-savings.md)
 
