@@ -536,6 +536,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [slow-commits-keep-all-groups-open](slow-commits-keep-all-groups-open.md): Slow commits kept all eleven decision groups open
 - [overload-outlasts-a-pause-on-a-slow-disk](overload-outlasts-a-pause-on-a-slow-disk.md): The Rust client opened more groups for a backlog, and so kept it
 - [hopeless-crowd-makes-itself-so](hopeless-crowd-makes-itself-so.md): The Rust client took a crowd for hopeless, and so made it so
+- [emptied-backlog-keeps-its-group-idle](emptied-backlog-keeps-its-group-idle.md): After a stoppage, the Rust client could leave a group idle
 - [full-feeds-abort-whole-checkouts](full-feeds-abort-whole-checkouts.md): Slow shards had checkouts aborted after all their work
 - [slow-disks-shrink-the-windows](slow-disks-shrink-the-windows.md): Slow disks shrank the clients' windows, and left the cores idle
 - [overloaded-shard-looks-prompt](overloaded-shard-looks-prompt.md): An overloaded shard looked prompt, and was sent everything

@@ -176,7 +176,7 @@ impl<T> Backlog<T> {
     pub fn ahead_of_a_new_commit(&self, window: usize) -> usize {
         let line = &self.lines[Kind::Other as usize];
         match line.new_go_first() && line.new.len() < window / 2 {
-            true => line.new.len(),
+            true => line.new.len().min(line.calls.len()),
             false => line.calls.len(),
         }
     }
@@ -338,6 +338,18 @@ mod tests {
             backlog.note_served(now - Duration::from_millis(ago_ms));
         }
         assert_eq!(leaving(&mut backlog, 0, now), [6_100, 0, 5_900]);
+    }
+
+    #[test]
+    fn nothing_is_ahead_of_a_new_commit_once_a_stoppages_calls_have_gone() {
+        let (mut backlog, now) = backlog_of(&[6_000, 10, 0]);
+        for ago_ms in [7_000, 0] {
+            backlog.note_served(now - Duration::from_millis(ago_ms));
+        }
+        let window = Window { size: SIZE, out: Out::default() };
+        (0..3).for_each(|_| _ = backlog.pop(window, company(window, now), now));
+        assert!(backlog.is_empty());
+        assert_eq!(backlog.ahead_of_a_new_commit(SIZE), 0);
     }
 
     #[test]
