@@ -44,7 +44,8 @@ With a capacity of *C* times the load, after a stoppage of 5.5 s:
 | **The stoppage's own first, then new calls** | 5.5 / *C* / (*C* − 1) s, which is 7.3 s at 1.5 | 5.5 / *C* s, which is 3.7 s at 1.5 |
 
 The last has one victim: a buyer who has waited through the stoppage and must call again, after a read or an abort. As a newcomer, that buyer would wait 9.2 s in all at 1.5.
-The client cannot know such a call, except by its timeout. So the order is by time left, and the benchmark now gives each call what its buyer has left, and the same second more as before. First calls have 11 s, as they had.
+The client cannot know such a call, except by its timeout. So the order is by time left.
+**The runs on this page had a benchmark that gave each call what its buyer had left.** `transact` does not, so [that change was undone](corrected-checks/the-clients-backlog-without-a-forecast.md#review), and such buyers of the benchmark wait as newcomers.
 
 ## Each change by itself
 

@@ -9,7 +9,7 @@ The tests were not wrong: [the design that they described was replaced](../servi
 | `calls_that_are_stuck_or_turned_away_keep_no_others_out` | A second window goes once a later call has been served, and no longer after 500 ms alone. | Yes, but for that round trip. |
 | The three tests of `pace.rs`, the three of a paced crowd in `backlog.rs`, the three of `laggards.rs`, and `a_surge_spills_over_no_more_groups_than_are_open` | Deleted with their subjects. So were the lines about a paced crowd, a resting group and a spill in three tests of `backlog.rs` and `routes.rs`. | |
 
-**The benchmark** gave every call 11 s. It now gives each a second more than its buyer has left, which is the same for a first call. Buyers still leave at 10 s.
+**The benchmark** gives every call 11 s. From `32b4145d` to `23836250` it gave each a second more than its buyer had left, which is the same for a first call.
 
 ## Review
 
@@ -23,4 +23,4 @@ An independent reading, which ran nothing, **rejected three of these changes.**
 It accepted the rest. The test of stuck calls keeps its demand after one answer, and new tests cover a shard that is away and calls far beyond the window. The last row's tests were only about what is gone.
 
 **Since the review,** the first two tests are back unchanged, as [expected failures](../bugs/surges-crowd-is-served-late.md). That has had no review.
-The benchmark's change stands, `transact` is unchanged, and no script was run again with the old timeouts.
+The benchmark is again exactly as it was.

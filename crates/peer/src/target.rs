@@ -2,7 +2,7 @@
 //! straight to the servers.
 
 use std::pin::pin;
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
@@ -65,7 +65,7 @@ impl Target for Session {
         Ok(())
     }
 
-    async fn look(&self, sale: &Sale, _: Duration) -> Result<View, ReadError> {
+    async fn look(&self, sale: &Sale) -> Result<View, ReadError> {
         let payer = [sale.payer()];
         let (sold, balances) =
             tokio::try_join!(self.section(sale.places.section), self.balances(&payer))?;
@@ -83,7 +83,6 @@ impl Target for Session {
         order: Ticket,
         sale: &Sale,
         view: Option<&View>,
-        _: Duration,
     ) -> Result<Option<Outcome>> {
         let branches = Branches::checkout(&self.venue, id, order, sale, view);
         self.coordinator.decide(id, Ok(branches)).await.map(Some)

@@ -26,7 +26,6 @@ pub use self::record::Record;
 pub use self::sections::Unsold;
 use crate::crew::{Crew, block_on, patiently};
 use crate::findings::{Findings, Rule};
-use crate::generator::GIVE_UP;
 use crate::record::{Answer, Clock, Request};
 use crate::spool::Spool;
 use crate::{Sale, Target, Ticket, Told, Workload};
@@ -182,7 +181,7 @@ pub fn buy_unsold<T: Target>(
         let ticket = Ticket { lane, index: sent.replace(sent.get() + 1) };
         let mut request = Request::new(ticket, sale, None, clock.now_us());
         let id = clock.id(&request);
-        let outcome = match target.checkout(id, ticket, &sale, None, GIVE_UP).await {
+        let outcome = match target.checkout(id, ticket, &sale, None).await {
             Ok(None) => patiently(|| target.resolve(id)).await,
             answer => answer.map(|outcome| outcome.expect("it is known")),
         };

@@ -35,7 +35,6 @@ use crate::draw::Draws;
 use crate::findings::Findings;
 use crate::record::Clock;
 use crate::{Part, Servers, Target, Venue, Workload};
-pub use visitor::GIVE_UP;
 
 /// A lane that is behind lets the visitors that it has started run, after this many.
 const BURST: u32 = 48;

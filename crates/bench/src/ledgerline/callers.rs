@@ -14,12 +14,10 @@ use ledgerline_model::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::generator::GIVE_UP;
 use batches::Batches;
 
-/// A call has this much longer than its visitor, so that nobody leaves the client's backlog only to come back as new.
-const EXTRA_TIME: Duration = Duration::from_secs(1);
-const CALL_TIMEOUT: Duration = GIVE_UP.saturating_add(EXTRA_TIME);
+/// Longer than a visitor waits, so that nobody leaves the client's backlog only to come back as new.
+const CALL_TIMEOUT: Duration = Duration::from_secs(11);
 /// A client that just retries gives each call this long, and its buyer then asks again.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(300);
@@ -171,14 +169,10 @@ impl Fleet {
     }
 
     /// `None` is "unknown".
-    pub async fn commit(
-        &self,
-        transaction: Transaction,
-        left: Duration,
-    ) -> Result<Option<WithSeats<Outcome>>> {
+    pub async fn commit(&self, transaction: Transaction) -> Result<Option<WithSeats<Outcome>>> {
         let (id, client) = (transaction.id, self.client_for(transaction.id));
         let verdict = match self.manners {
-            Manners::Window => within(client, left).claim(transaction).await,
+            Manners::Window => client.claim(transaction).await,
             // Boxed, like the other rare paths, to keep every waiting buyer small.
             Manners::Http if transaction.basis.is_none() => {
                 return Box::pin(self.post(transaction)).await;
@@ -226,11 +220,6 @@ impl Fleet {
     fn next_turn(&self) -> usize {
         self.turn.replace(self.turn.get() + 1)
     }
-}
-
-/// For a visitor with so long left. In a backlog, one who has already waited then keeps that place.
-pub fn within(client: &Client, left: Duration) -> Client {
-    client.with_timeout(left + EXTRA_TIME)
 }
 
 /// A client that is tied to one coordinator has no window.

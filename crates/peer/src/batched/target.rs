@@ -1,7 +1,7 @@
 //! What the generator and the audit ask of the batched peer.
 
 use std::collections::{HashMap, btree_map::Entry};
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
@@ -59,7 +59,7 @@ impl Target for Session {
         true
     }
 
-    async fn look(&self, _: &Sale, _: Duration) -> Result<(), ReadError> {
+    async fn look(&self, _: &Sale) -> Result<(), ReadError> {
         Err("the batched peer has no interactive buyers".into())
     }
 
@@ -69,7 +69,6 @@ impl Target for Session {
         order: Ticket,
         &sale: &Sale,
         _: Option<&()>,
-        _: Duration,
     ) -> Result<Option<Outcome>> {
         let first_seat = first_seat(sale.places.section)?;
         match self.shop.outcomes.around(id).entry(id) {
