@@ -542,3 +542,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [overloaded-shard-looks-prompt](overloaded-shard-looks-prompt.md): An overloaded shard looked prompt, and was sent everything
 - [new-leader-is-asked-late](new-leader-is-asked-late.md): A shard asked a new decision leader up to 50 ms late
 - [compaction-stops-half-way](compaction-stops-half-way.md): A compaction stopped once its first merges had freed enough
+- [silent-leader-sends-ids-to-a-dead-group](silent-leader-sends-ids-to-a-dead-group.md): While one leader was silent, the Rust client drew ids for a group that was down

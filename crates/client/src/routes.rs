@@ -291,7 +291,10 @@ impl Routes {
         let mut sorted = led.clone();
         sorted.sort_unstable();
         let Some(&(usual, _)) = sorted.get(sorted.len() / 2) else {
-            return (groups.map(|group| group.id).collect(), 0);
+            // A leader that is only silent here is likelier to serve than one that nobody knows of.
+            let is_one_named = groups.clone().any(|it| leaders[it.id].is_some());
+            let likeliest = groups.filter(|it| leaders[it.id].is_some() || !is_one_named);
+            return (likeliest.map(|group| group.id).collect(), 0);
         };
         let open = led.iter().take(self.needed().unwrap_or(led.len()));
         let usual = open.map(|&(lag, _)| lag).min().map_or(usual, |best| best.max(usual));
@@ -402,6 +405,9 @@ pub mod tests {
         routes.steer(&commits([0, 9, 8, 0, 0]), |_| 0);
         routes.steer(&commits([0, 9, 8, 0, 0]), |_| 0);
         assert_eq!(guide.borrow().next.0, 2, "it has fewer calls outstanding");
+
+        routes.set_view(0, [Some(NodeId(3)), None, None, None, Some(NodeId(3))].into());
+        assert_eq!(open(&routes), [4], "its leader is silent, but the others have none");
     }
 
     #[test]
