@@ -533,6 +533,7 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [halted-leaders-earlier-word](halted-leaders-earlier-word.md): A halted leader's earlier word cost the newer disks
 - [two-copies-share-one-hold](two-copies-share-one-hold.md): Two copies of an archive shared one hold
 - [full-place-keeps-its-archiver-out](full-place-keeps-its-archiver-out.md): A full place kept out the archiver that would have pruned it
+- [paused-archiver-believes-a-gap](paused-archiver-believes-a-gap.md): A paused archiver took log for lost that another had archived
 - [slow-commits-keep-all-groups-open](slow-commits-keep-all-groups-open.md): Slow commits kept all eleven decision groups open
 - [overload-outlasts-a-pause-on-a-slow-disk](overload-outlasts-a-pause-on-a-slow-disk.md): The Rust client opened more groups for a backlog, and so kept it
 - [hopeless-crowd-makes-itself-so](hopeless-crowd-makes-itself-so.md): The Rust client took a crowd for hopeless, and so made it so

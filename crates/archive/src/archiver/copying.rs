@@ -124,7 +124,12 @@ impl<S: Source, P: Place> Archiver<'_, S, P> {
             || catalog_index(&tail)
                 < self.owed_index.get().min(catalog_index(&draft.segment.summary));
         let is_stale = self.source.now().abs_diff(draft.began) >= IDLE_PERIOD;
-        if draft.is_urgent || is_owed || has_more || is_stale && !draft.segment.logs.is_empty() {
+        let is_due = draft.is_urgent || is_owed || has_more;
+        // Another archiver may have gone past the tail, and moved their hold. An append finds that out, and follows it.
+        let is_last =
+            async || self.archive.head().await.is_ok_and(|it| it.segments <= tail.number + 1);
+        if is_due || is_stale && !draft.segment.logs.is_empty() || gap.is_some() && !is_last().await
+        {
             if draft.is_urgent {
                 let is_dated = layout.versions.active >= ClusterVersion::DATED_SEGMENTS;
                 draft.segment.read_in = is_dated.then_some(ReadIn::Unknown);

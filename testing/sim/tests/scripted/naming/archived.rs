@@ -1,9 +1,10 @@
 //! Commits name parcels beside an archiver that keeps up. Its archive must have every body, whatever a minority loses.
 
-use std::{sync::Arc, time::Duration};
+use std::cell::{Cell, RefCell};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::Context;
-use ledgerline_archive::{Archiver, restore::Instant};
+use ledgerline_archive::{Archiver, Progress, restore::Instant};
 use ledgerline_model::{Timestamp, layout::Layout};
 use ledgerline_protocol::lending::Hold;
 use ledgerline_sim::readers::{World, at_once, restore_and_check};
@@ -312,6 +313,64 @@ fn a_second_archive_that_had_no_hold_shows_its_gap() -> Result<()> {
     probes::demand(LENT)?;
     script.run_for(ms(1_000));
     ensure!(script.finish_archive(&other)? == 2);
+    script.finish_without_a_gap(&shelf)
+}
+
+/// Notes whether it has been refused any log.
+struct Refused(World, Rc<Cell<bool>>);
+
+impl Replicas for Refused {
+    async fn borrow(&self, node: NodeId, group: GroupId, borrow: Borrow) -> Result<Lent> {
+        let answer = self.0.borrow(node, group, borrow).await;
+        self.1.update(|it| it || matches!(answer, Ok(Lent::NotKept)));
+        answer
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.0.sleep(duration).await;
+    }
+}
+
+impl Source for Refused {
+    async fn follow(&self, holds: Vec<(GroupId, Hold)>) -> Result<(Timestamp, Arc<Layout>)> {
+        self.0.follow(holds).await
+    }
+
+    fn now(&self) -> Duration {
+        self.0.now()
+    }
+}
+
+/// The other has moved their hold meanwhile, so the parcels that follow this one's tail are gone.
+#[test]
+fn a_paused_archiver_takes_no_log_for_lost_that_another_has_put_in_its_place() -> Result<()> {
+    let (mut script, shelf) = Script::archiving_parcels()?;
+    let (setbacks, was_refused) = (Rc::new(RefCell::new(Vec::new())), Rc::new(Cell::new(false)));
+    let has_caught_up = Rc::new(Cell::new(false));
+    let source = Refused(script.tasks().world.clone(), was_refused.clone());
+    let (told, is_done, place) = (setbacks.clone(), has_caught_up.clone(), shelf.clone());
+    script.tasks().spawn(async move {
+        let report = |progress: Progress| {
+            if let Progress::Setback(error) = progress {
+                told.borrow_mut().push(format!("{error:#}"));
+            }
+        };
+        let archive = place.archive().await.expect(LOST_TRACK);
+        let archiver = Archiver::new(&source, &archive, true, &report).await.expect(LOST_TRACK);
+        archiver.copy_logs_during(archiver.catch_up()).await;
+        source.sleep(ms(3_000)).await;
+        // While anybody waits for the log, a segment may be due in any case.
+        let task = async {
+            source.sleep(ms(1_000)).await;
+            archiver.catch_up().await
+        };
+        archiver.copy_logs_during(task).await;
+        is_done.set(true);
+    });
+    script.sell_for(6_500);
+    ensure!(was_refused.get(), "{LOST_TRACK}");
+    ensure!(setbacks.borrow().is_empty(), "it said {:?}", setbacks.borrow());
+    ensure!(has_caught_up.get(), "it has not caught up");
     script.finish_without_a_gap(&shelf)
 }
 
