@@ -2,7 +2,7 @@
 
 **What you would see.** If all the first nodes go back to disks from before a `store add`, that store's commits are called aborted while its nodes are silent.
 
-**What to do.** Start that store's nodes before the coordinators.
+**What to do.** Start the coordinators only once that store's nodes have logged `started`.
 
 **Open.** It was first filed under [unnoticed-old-majority](unnoticed-old-majority.md).
 
@@ -25,3 +25,6 @@ In the second, the id is promised an outcome within five seconds, and that can o
 **Expected to fail:** `reshaping::an_added_stores_sale_survives_though_only_its_silent_nodes_know_of_it`.
 
 **An independent review**, by argument alone, found that the argument stands. Tallies do not help, since every shard that answers has gone back too. Only the client can bring later evidence, as above.
+
+**A node that is still reading its log counts as silent,** if the coordinators know it as a spare. An independent check of starts showed that on real processes, with reads delayed by 8 s, after `store add` and after a split.
+Such a node is connected, and its hello names the later layout. But `serve`, in `crates/server/src/network/mod.rs`, heeds that only from a node that it refuses. To heed a known spare's hello too should narrow this, and has not been tried.
