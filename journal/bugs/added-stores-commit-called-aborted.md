@@ -28,3 +28,5 @@ In the second, the id is promised an outcome within five seconds, and that can o
 
 **A node that is still reading its log counts as silent,** if the coordinators know it as a spare. An independent check of starts showed that on real processes, with reads delayed by 8 s, after `store add` and after a split.
 Such a node is connected, and its hello names the later layout. But `serve`, in `crates/server/src/network/mod.rs`, heeds that only from a node that it refuses. To heed a known spare's hello too should narrow this, and has not been tried.
+
+[The 1.5 s now count from a coordinator's start](../listening-while-the-logs-are-read.md). The same check showed what that costs: with 3 s of reading, added hosts that started at 3.7 s came too late, where they had been in time. It also saves two cases that used to abort.
