@@ -65,7 +65,7 @@ Beside an archiver the median was 16% and 12% above that of the next run without
 
 ### Two groups on one machine
 
-In the first run with own ids, one leader's machine lost half of its cores. It handed its group to a coordinator that led one already, though four led nothing.
+In the first run with own ids, one leader's machine lost half of its cores. It handed its group to a coordinator that led one already, though five led nothing.
 That one then had 27,000 checkouts a second, and its thread ran or queued for 0.93 of the time. Buyers waited up to 9.1 s. It passed the group on after 8.2 s, since a stand-in waits that long before it spreads its load.
 
 **With eleven groups a machine could carry two, and with six it cannot,** which the choice of six had not weighed. Own ids cannot be steered away. We did not find out why that heir was chosen. A leader picks among the followers
