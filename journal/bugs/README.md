@@ -544,3 +544,4 @@ One page for each bug found since `714682b`. Earlier ones are listed by how they
 - [new-leader-is-asked-late](new-leader-is-asked-late.md): A shard asked a new decision leader up to 50 ms late
 - [compaction-stops-half-way](compaction-stops-half-way.md): A compaction stopped once its first merges had freed enough
 - [silent-leader-sends-ids-to-a-dead-group](silent-leader-sends-ids-to-a-dead-group.md): While one leader was silent, the Rust client drew ids for a group that was down
+- [starved-leader-hands-over-to-a-busy-one](starved-leader-hands-over-to-a-busy-one.md): A starved leader can hand its group to a machine that leads one already

@@ -68,3 +68,5 @@ testing/promises/run.sh ledgerline 1500 31
 With the fix, on 16 cores at `RATE=0.4`, its first twelve faults broke no check, and 69 buyers gave up. The run was cut short before the last fault, so it gave no verdict. The old build was not run at that rate.
 
 **With groups of twelve** and TLS, at 0.8 of the peak on 24 cores, [buyers gave up for seven minutes](../runs/the-promises-on-twelve.md#what-failed-at-08-of-the-peak) after a stoppage of 5.5 s, while other faults followed. Whether that has the same cause is not known.
+
+**On separate machines** at the peak, [38,493 gave up](../runs/separate-machines-after-0.4.md#faults-at-the-peak) on `ee2b38bd` when the zones were cut from each other for 5.5 s. Most had come in its first second, so they may have lost their turn in [the client's backlog](../serving-a-backlog.md). That is not traced.

@@ -23,4 +23,4 @@ In one run each, the script passed with the client held to two groups and the do
 **Fix.** The spill is deleted: the client uses as many groups as the coordinators name, however full their windows are.
 
 **Test.** `a_load_of_85_percent_is_carried_again_after_a_stoppage`, in `crates/client/src/simulated/stoppage.rs`. It has [the real client and simulated nodes](../the-client-in-the-simulator.md).
-With the spill, four groups were in use from 5 to 15 s after the stoppage, where two had been. CI does not run the script, which takes 15 GB.
+With the spill, four groups were in use from 5 to 15 s after the stoppage, where two had been. CI does not run the script, which takes 15 GB. On `4a3fc998` it passed five times in a row, with waits of about 123 ms.

@@ -28,4 +28,4 @@ The Rust client had one more way to add a group, which the tests then showed. Wh
 
 **Tests.** `open_groups::a_commit_that_keeps_a_gateway_waiting_opens_no_groups` in the simulator's scripts, and `two_applications_are_carried_again_after_a_stoppage` in `crates/client/src/simulated/stoppage.rs`.
 The second has [the real client and simulated nodes](../the-client-in-the-simulator.md), with the script's disk and a twentieth of its buyers. From 5 to 15 s after the stoppage, it had eleven groups in use and a median wait of 257 ms, where that had been 65.
-It now has two groups, as before the stoppage. CI does not run the script, which takes eight cores and 15 GB.
+It now has two groups, as before the stoppage. CI does not run the script, which takes eight cores and 15 GB. On `4a3fc998` it passed five times in a row, with waits of 62 to 74 ms.
