@@ -82,7 +82,7 @@ These were decided by argument.
 | The archive on the nodes' disk | 188, and 80,874 gave up | 544 | 5% |
 | The same, before this work | 312, and 338,690 gave up | | 8% |
 
-So that version missed the goal of a tenth.
+So that version missed the goal of a tenth. So does [the final one](runs/one-machine-after-0.4.md#three-cases): on a busy host its medians were 264, 36 and 203, and buyers gave up in the first run. With 0.4 they gave up in all three.
 
 ## What went wrong
 

@@ -67,6 +67,7 @@ Each page records runs as they went, failures included, with the commit and the 
 - [Tuning, and the last checks](tuning-and-the-last-checks.md)
 - [The last timings, up to `945169bc`](the-last-timings.md)
 - [The first fixes after release 0.4, and the attempts to break them](first-fixes-after-e3bb3c84.md)
+- [One machine, after the work on speed and overload](one-machine-after-0.4.md)
 
 Three of their results have not been explained or cured:
 
