@@ -18,7 +18,7 @@ One guest of 32 AMD EPYC cores and one disk ran everything. Waits are in ms. **E
 
 **The aim of 20 and 50 is missed, and these runs show no gain in the default case's median.** Own ids are now as quick as steered ones in two runs of three, and nobody gave up with them. Beside an archiver two runs of three fell far behind.
 
-This host was the worst of the day's five. Syncs had a p99 of 7 to 229 ms, and both builds' medians were two thirds longer than on the quiet one below.
+This host's disk was slow. Syncs had a p99 of 7 to 229 ms, and both builds' medians were two thirds longer than on the quiet one below.
 
 | a quiet host, 18 s, one run each in turn | median | p99 of winners | of losers | of reads | µs a checkout |
 |---|--:|--:|--:|--:|--:|

@@ -1,7 +1,7 @@
 //! The benchmark's audit must fail when it should. Each test plants one kind of wrong in a real
 //! cluster, by changing some checkouts on their way to it, and names the rules that must notice.
 
-use std::{collections::BTreeSet, sync::Arc, thread, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, thread};
 
 use anyhow::Result;
 use ledgerline_bench::ledgerline::{Connection, Schema};
@@ -149,7 +149,6 @@ impl Target for Planted {
         order: Ticket,
         sale: &Sale,
         _: Option<&Self::View>,
-        _: Duration,
     ) -> Result<Option<Outcome>> {
         let mut ops = self.schema.checkout(order, sale);
         if order.lane == 0 && order.index % 3 == 1 {
@@ -162,8 +161,8 @@ impl Target for Planted {
         self.honest.open(accounts).await
     }
 
-    async fn look(&self, sale: &Sale, left: Duration) -> Result<Self::View, ReadError> {
-        self.honest.look(sale, left).await
+    async fn look(&self, sale: &Sale) -> Result<Self::View, ReadError> {
+        self.honest.look(sale).await
     }
 
     async fn refund(&self, id: TxnId, order: Ticket, sale: &Sale) -> Result<Option<Outcome>> {
